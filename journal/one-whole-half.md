@@ -4,7 +4,7 @@
 
 **What won.** Choose for each series and window. Take the first half that no other shows to have missed a scrape, and run plain PromQL on it. Join halves only if there is none.
 
-Rates across a takeover have since got [other edges](edges-of-a-pair.md), which mends Q310 and P32 below.
+Reloads, late halves and series that begin or end have since been [treated anew](a-targets-half.md). Rates across a takeover have got [other edges](edges-of-a-pair.md), which mends Q310 and P32 below.
 
 **The invariant.** If some half missed no scrape in a window of two intervals or more, the answer is Prometheus's on such a half, to the bit. Otherwise points of different halves are half an interval apart. Nothing looks ahead, so a graph shows what the rule saw.
 

@@ -146,7 +146,7 @@ func New(cfg Config) *Engine {
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
-		Guard: cfg.Guard, Self: cfg.Network.Self(),
+		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
@@ -220,8 +220,9 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
 	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
-	next.stats.Calls = r.finish().Calls
+	next.stats.Calls, next.lateHalves = r.finish().Calls, r.lateHalves
 	switch {
+	case errors.Is(err, errLateHalf):
 	case errors.Is(err, errResharded):
 		next.options.View = nil
 	case errors.Is(err, tenant.ErrDeleted):

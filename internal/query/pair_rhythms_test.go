@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // reloaded returns the scrapes of a half that misses none, and begins anew with another interval soon after 600 s.
@@ -89,26 +87,53 @@ func TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges(t *testing.T) {
 }
 
 func TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges(t *testing.T) {
-	if knownbug.Open(t, "T628", "the answer is neither half's") {
-		return
-	}
 	requireOneHalfAcrossShortGaps(t, ratesOfAPair)
 	requireOneHalfsAnswers(t, ratesOfAPair, 970, slowedDown)
+}
+
+// Prometheus scrapes a target at the same offset after a reload, so the slower scrapes are among the faster.
+func TestAHealthyPairAnswersAsOneHalfWhenItsIntervalChangesInStep(t *testing.T) {
+	for _, c := range [][2]float64{{15, 60}, {15, 30}, {60, 15}} {
+		for _, truths := range []map[string]float64{countsOfAPair, ratesOfAPair} {
+			requireOneHalfsAnswers(t, truths, 600, func(r *rand.Rand, _ bool) []float64 { return reloadingInStep(c[0], c[1])(r)[0].scrapes })
+		}
+	}
+}
+
+// Both halves write a zero at the counter's start time, which is no scrape of up.
+func TestAHealthyPairAnswersAsOneHalfJustAfterAZeroAtTheStart(t *testing.T) {
+	p, r := newPairedNode(t), rand.New(rand.NewPCG(628, 2))
+	for i := range 40 {
+		for _, half := range []string{"a", "b"} {
+			scrapes := scrapeTimes(15, 15*r.Float64(), 800)
+			p.sendScrapes("up", fmt.Sprint(i), half, 1, scrapes)
+			p.sendScrapes("x", fmt.Sprint(i), half, 0, []float64{600})
+			for _, at := range scrapes[40:] {
+				p.sendScrapes("x", fmt.Sprint(i), half, at-600, []float64{at})
+			}
+		}
+	}
+	for _, truths := range []map[string]float64{countsOfAPair, ratesOfAPair} {
+		for expr, truth := range truths {
+			graph := func(matcher string) map[string]uint64 {
+				return p.graph("sum by (instance) ("+fmt.Sprintf(expr, matcher)+")", 600, 700, 1)
+			}
+			a, b := graph(`{__replica__="a"}`), graph(`{__replica__="b"}`)
+			for step, got := range graph("") {
+				got, a, b := math.Float64frombits(got), math.Float64frombits(a[step]), math.Float64frombits(b[step])
+				require.True(t, isOneHalfs(got, a, b, truth), "%s at %s is %v, and the halves have %v and %v", expr, step, got, a, b)
+			}
+		}
+	}
 }
 
 func slowedDown(r *rand.Rand, _ bool) []float64 { return reloaded(r, 15, 60) }
 
 func TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown(t *testing.T) {
-	if knownbug.Open(t, "T628", "the answer is neither half's") {
-		return
-	}
 	requireOneHalfsAnswers(t, countsOfAPair, 600, slowedDown)
 }
 
 func TestAHealthyPairHasOneHalfsRateJustAfterItSlowsDown(t *testing.T) {
-	if knownbug.Open(t, "T628", "the answer is neither half's") {
-		return
-	}
 	requireOneHalfsAnswers(t, ratesOfAPair, 600, slowedDown)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -193,29 +192,30 @@ func TestARuleOnOneHalfWaitsForThatHalf(t *testing.T) {
 	})
 }
 
-// BenchmarkChangingTargets reads an hour of 1,000 targets, whose labels stay or change once.
+// BenchmarkChangingTargets reads an hour of 1,000 targets, whose labels stay or change once. Of six nodes, each holds half of the partitions.
 func BenchmarkChangingTargets(b *testing.B) {
-	c := querytest.New(b, querytest.Config{Nodes: 1, Partitions: 8})
 	end := time.UnixMilli(afterEpoch(3600))
-	for _, halves := range []int{1, 2} {
-		for _, changes := range []int{0, 1} {
-			id := fmt.Sprintf("%dhalves%dchanges", halves, changes)
-			c.AddTenant(id, func(*tenant.Settings) {})
+	for _, k := range []struct{ nodes, halves, changes int }{{1, 1, 0}, {1, 1, 1}, {1, 2, 0}, {1, 2, 1}, {6, 2, 1}} {
+		b.Run(fmt.Sprintf("%dnodes%dhalves%dchanges", k.nodes, k.halves, k.changes), func(b *testing.B) {
+			c := querytest.New(b, querytest.Config{Nodes: k.nodes, Partitions: 8})
+			c.AddTenant("t", func(*tenant.Settings) {})
 			for i := range 1000 {
-				target := changingTarget{instance: fmt.Sprint(i), steady: []string{"up"}, roleAt: changingAt([]float64{3.6 * float64(i)}[:changes]...)}
-				for half := range halves {
-					c.Write(id, target.scrapedBy(fmt.Sprint(half), scrapeTimes(15, float64(7*half-900), 3600), 0, neverFails)...)
+				target := changingTarget{instance: fmt.Sprint(i), steady: []string{"up"}, roleAt: changingAt([]float64{3.6 * float64(i)}[:k.changes]...)}
+				for half := range k.halves {
+					c.Write("t", target.scrapedBy(fmt.Sprint(half), scrapeTimes(15, float64(7*half-900), 3600), 0, neverFails)...)
 				}
 			}
-			for _, q := range []question{{"sum(role)", end.Add(-time.Hour), end, 15 * time.Second}, {"sum(role)", end, end, 0}} {
-				b.Run(fmt.Sprint(id, "/step", q.step), func(b *testing.B) {
-					for b.Loop() {
-						_, err := q.askOnce(b.Context(), c.Nodes[0], id)
-						require.NoError(b, err)
-					}
-				})
+			for _, expr := range []string{"sum(role)", "sum(rate(role[5m]))", "sum(avg_over_time(role[5m]))"} {
+				for _, q := range []question{{expr, end.Add(-time.Hour), end, 15 * time.Second}, {expr, end, end, 0}} {
+					b.Run(fmt.Sprint(expr, "/step", q.step), func(b *testing.B) {
+						for b.Loop() {
+							_, err := q.askOnce(b.Context(), c.Nodes[0], "t")
+							require.NoError(b, err)
+						}
+					})
+				}
 			}
-		}
+		})
 	}
 }
 
@@ -255,8 +255,7 @@ func TestAPairShowsOneSeriesWhileALabelChangesNearAResharding(t *testing.T) {
 
 // Each of the six nodes holds half of the partitions, so some have a target's old or new series and no other.
 func TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce(t *testing.T) {
-	if knownbug.Open(t, "T730", `count by \(cluster, instance\) \(role\) > 1`) {
-		return
+	for _, steady := range [][]string{{"up"}, {"load"}, nil} {
+		requireOneRoleEachOnSixNodes(t, 200, steady)
 	}
-	requireOneRoleEachOnSixNodes(t, 200, []string{"up"})
 }

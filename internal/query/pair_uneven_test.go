@@ -26,19 +26,6 @@ func TestAnUnevenHalfShowsNoResetAsTheOtherReturns(t *testing.T) {
 	}
 }
 
-// Each scrape gives the two series the same value. The preferred half's points of one of them are late from 300 s on.
-func TestTwoSeriesOfOneScrapeComeFromOneHalfThoughItIsLate(t *testing.T) {
-	if knownbug.Open(t, "A12", "the series are of different halves") {
-		return
-	}
-	p := newPairedNode(t)
-	for metric, until := range map[string]float64{"x": 300, "y": 400} {
-		p.send(metric, "h", p.preferred, risingCounter, scrapeTimes(15, 0, until)...)
-		p.send(metric, "h", p.other, risingCounter, scrapeTimes(15, 7, 400)...)
-	}
-	require.Empty(t, p.graph("x != y", 200, 400, 5), "the series are of different halves")
-}
-
 func TestAPairShowsABurstAtATakeoverNoLongerThanOneServer(t *testing.T) {
 	if knownbug.Open(t, "Q49", "the seconds of the burst") {
 		return

@@ -14,6 +14,8 @@ import (
 type Selection struct {
 	Matchers   []*labels.Matcher
 	MinT, MaxT int64 // inclusive
+	// Adjoins says that the range is one part of a copy. Each scrape of a pair is then in just one of the parts.
+	Adjoins bool
 }
 
 // A PointsConsumer takes the series of each Selection, sorted by their labels. They may have some points from before the
@@ -28,7 +30,7 @@ func (e *Engine) Points(ctx context.Context, tenant string, selections []Selecti
 	const manySeries = 5000
 	tasks := make([]scan.Task, len(selections))
 	for i, s := range selections {
-		tasks[i] = scan.Task{Kind: scan.Points, Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT}
+		tasks[i] = scan.Task{Kind: scan.Points, Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT, Adjoins: s.Adjoins}
 	}
 	coverage, _, err := e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		results, err := r.fetch(ctx, tasks)

@@ -76,6 +76,8 @@ type read struct {
 	slice *scan.Slice
 	// hasPairs says that the nodes have met pairs.
 	hasPairs bool
+	// lateHalves are the ranks of the halves that this or an earlier attempt has found late.
+	lateHalves []uint64
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// recoveries are those that the nodes have reported, and losses those that the catalog knows of.
@@ -314,7 +316,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		}
 		r.coverage.Complete = false
 	}
-	return results, nil
+	return results, r.noteLateHalves(replies)
 }
 
 // cover adds to the coverage what a reply says of its results.
@@ -337,6 +339,10 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		return nil, err
 	}
 	defer leaveQueue()
+	return r.gatherAdmitted(ctx, tasks, partitions, leaveQueue)
+}
+
+func (r *read) gatherAdmitted(ctx context.Context, tasks []scan.Task, partitions []model.Partition, leaveQueue func()) (replies []*scan.Reply, err error) {
 	defer r.timed(&r.stats.Fetch)()
 	alive := r.readIndexes
 	timeout := firstCatchUpTimeout
@@ -460,6 +466,10 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
 	q.Raw = q.Raw || (!r.options.Estimate && !r.tenant.Settings.EstimateLongQueries && q.Estimates())
+	q.FollowsTargets = !r.cfg.ClusterVersion().WritesV10()
+	if len(r.lateHalves) > 0 {
+		q.LateHalves, q.LateAfter = r.lateHalves, r.options.Outlook.Tenant
+	}
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)
 	}

@@ -20,7 +20,7 @@ type splitTask struct {
 
 // scanAcrossReshardings is scan, with the results that there would be if the tenant had never been resharded.
 func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
-	if r.tenant.Layout.Fixed() {
+	if r.tenant.Layout.Fixed() && !slices.ContainsFunc(tasks, func(t scan.Task) bool { return t.Adjoins }) {
 		return r.scan(ctx, tasks)
 	}
 	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
@@ -51,7 +51,7 @@ func (r *read) isNearResharding(t scan.Task) bool {
 
 // needsHalves reports whether the choice between halves must be made here, because the nodes cannot make it.
 func (r *read) needsHalves(t scan.Task) bool {
-	return r.hasPairs && t.ReadsPoints() && r.isNearResharding(t)
+	return r.hasPairs && t.ReadsPoints() && (t.Adjoins || r.isNearResharding(t))
 }
 
 func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {

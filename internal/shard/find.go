@@ -27,8 +27,11 @@ type Selection struct {
 	MaxSeries  int               // for Select; 0 is no limit
 	// ReplicaLabel is the tenant's ha_replica_label, or empty. See bindSelector and NamesHalves.
 	ReplicaLabel string
-	// TenantPartitions are all the tenant's. ReadInstants looks for a target's other series in those that are open.
-	TenantPartitions []model.Partition
+	// Neighbours, if set, knows where a target's other series are, beyond the Partitions.
+	Neighbours Neighbours
+	// LateHalves are passed over after LateAfter. See pair.Pair.PassOver.
+	LateHalves []uint64
+	LateAfter  int64
 	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
 	Retention time.Duration
 	// SureTime, unless it is 0, is one Retention after the asking node's cutoff. It hides the points that have expired

@@ -28,6 +28,8 @@ type pairs struct {
 	halves [len(histories)]Set
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
+	// hasSeveralSenders is false if all the series have one rank.
+	hasSeveralSenders bool
 	// witnesses makes its cache when that is first needed.
 	witnesses func() *witnessCache
 }
@@ -130,6 +132,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		f.series[n] = own[0]
 	}
 	set.pairs = &pairs{starts: starts, witnesses: sync.OnceValue(newWitnessCache)}
+	set.pairs.hasSeveralSenders = slices.ContainsFunc(halves, func(h int32) bool { return f.incarnations[h].id.Rank() != f.incarnations[halves[0]].id.Rank() })
 	for i, history := range histories {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withHistory(halves, history)}
 	}
@@ -241,6 +244,7 @@ func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pai
 		if err := set.pairs.halves[n].readHalves(ctx, readers[:], from, to, buffer); err != nil {
 			return nil, err
 		}
+		buffer.pair.PassOver(set.f.sel.LateHalves, set.f.sel.LateAfter)
 		set.learnFailures(ctx, i, histories[n], buffer)
 		if !buffer.pair.NeedsLongHistory(minT) {
 			break

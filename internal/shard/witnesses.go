@@ -4,20 +4,36 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 // Package pair must know when each half has reached the target of a series that begins or ends. This file finds that out
-// from the target's other series, its *witnesses*: up if the node holds it, and otherwise a few that have lived long.
+// from the target's other series, its *witnesses*: up, or for an instant selector a few that have lived long. Those on this
+// node usually do, and otherwise the selection's Neighbours fetch more.
+
+// Neighbours gives a Set the series of its targets that lie in other partitions.
+type Neighbours interface {
+	// Here returns the tenant's partitions that may be read on this node.
+	Here() []model.Partition
+	// Elsewhere returns witnesses from the others, for a series in some partition. Its error is that of the read.
+	Elsewhere(model.Partition, WitnessSearch) ([]pair.Witness, error)
+}
+
+// A WitnessSearch names a target's witnesses in a span of time.
+type WitnessSearch struct {
+	pair.Target
+	MinT, MaxT int64
+	// OnlyUp leaves out the target's other series.
+	OnlyUp bool
+}
 
 const (
 	// Witnesses are read by the period, so that a step has the same ones in any graph.
@@ -26,18 +42,22 @@ const (
 	mostWitnesses, mostCandidates, entriesKept, sightingsKept = 16, 50_000, 4096, 300_000
 )
 
-// A targetPeriod names a target, and a witnessPeriod by its start.
-type targetPeriod struct {
-	pair.Target
-	from int64
+// A reach says how far a search for witnesses has gone.
+type reach uint8
+
+const (
+	here reach = iota
+	upElsewhere
+	allElsewhere
+)
+
+// A searchSoFar names the witnesses that a search has found within some reach.
+type searchSoFar struct {
+	WitnessSearch
+	reach reach
 }
 
-// span is the period, with the history that a change in it needs on either side.
-func (k targetPeriod) span() (minT, maxT int64) {
-	return k.from - pair.History, k.from + witnessPeriod + pair.History
-}
-
-// A testimony names some of a target's witnesses: for each period its start, their number, and their indexes.
+// A testimony names some of a target's witnesses: for each period its start, the reach, their number, and their indexes.
 type testimony struct {
 	pair.Target
 	witnesses string
@@ -45,13 +65,13 @@ type testimony struct {
 
 // witnessCache spares the series of one target a search each, and working out who speaks.
 type witnessCache struct {
-	found   *sightingCache[targetPeriod, []pair.Witness]
+	found   *sightingCache[searchSoFar, []pair.Witness]
 	scrapes *sightingCache[testimony, pair.Scrapes]
 }
 
 func newWitnessCache() *witnessCache {
 	return &witnessCache{
-		found: newSightingCache[targetPeriod](func(found []pair.Witness) (sightings int) {
+		found: newSightingCache[searchSoFar](func(found []pair.Witness) (sightings int) {
 			for _, w := range found {
 				sightings += len(w.Seen)
 			}
@@ -93,6 +113,13 @@ func (set *Set) FollowsTarget(i int) bool {
 	return set.f.sel.Downsampled == downsample.Raw || last-first < pair.LongHistory
 }
 
+// MayHaveAPartner is FollowsTarget for a range function. If one sender has written all of the set, it is true only of a half
+// that has lived so briefly that another may be about to send it. That spares a server without a partner every search.
+func (set *Set) MayHaveAPartner(i int) bool {
+	first, last := set.latest(i).lifetime.Bounds()
+	return set.FollowsTarget(i) && (set.pairs.hasSeveralSenders || last-first <= pair.History)
+}
+
 // ReadInstants is ReadPair for an instant selector, and for a series that FollowsTarget.
 func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair.Pair, error) {
 	p, err := set.ReadPair(ctx, i, buffer)
@@ -107,42 +134,100 @@ func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair
 		return p, nil
 	}
 	l := set.Labels(i, nil)
-	key := targetPeriod{Target: pair.TargetOf(l)}
-	if key.Instance == "" {
+	target := pair.TargetOf(l)
+	if target.Instance == "" {
 		return p, nil // No Prometheus server has scraped it.
 	}
 	var hearings []hearing
 	isAlone := true
 	slices.Sort(periods)
-	for _, key.from = range slices.Compact(periods) {
-		found := set.witnessesOf(ctx, key)
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		hearings, isAlone = append(hearings, hearing{key, found}), isAlone && p.IsAlone(found)
+	var failure error
+	for _, from := range slices.Compact(periods) {
+		// A change needs some history on either side.
+		h, err := set.hear(ctx, i, p, l, WitnessSearch{Target: target, MinT: from - pair.History, MaxT: from + witnessPeriod + pair.History})
+		failure = cmp.Or(failure, err) // The Neighbours hear of every period at once.
+		hearings, isAlone = append(hearings, h), isAlone && p.IsAlone(h.found)
 	}
-	if !isAlone {
-		p.SetScrapes(set.scrapesFor(p, l, hearings))
+	if failure == nil && !isAlone {
+		p.SetScrapes(set.scrapesFor(p, hearings))
 	}
-	return p, nil
+	return p, failure
 }
 
-// A hearing has the witnesses that were found for a period.
+// ReadWindows is ReadPair for the windows of a range function, and for a series that MayHaveAPartner.
+func (set *Set) ReadWindows(ctx context.Context, i int, f pair.Function, buffer *Samples) (*pair.Pair, error) {
+	p, err := set.ReadPair(ctx, i, buffer)
+	if err != nil || !p.NeedsLead(set.f.shards[set.latest(i).part].minT, f) {
+		return p, err
+	}
+	l, asked := set.Labels(i, nil), &set.f.sel
+	search := WitnessSearch{Target: pair.TargetOf(l), MinT: pair.Before(asked.MinT, pair.History), MaxT: asked.MaxT, OnlyUp: true}
+	if search.Instance == "" {
+		return p, nil
+	}
+	h, err := set.hear(ctx, i, p, l, search)
+	if err == nil && !p.IsAlone(h.found) {
+		p.Follow(h.found, h.own)
+	}
+	return p, err
+}
+
+// A hearing has the witnesses that a search has found, and the indexes of those that belong to one series' target.
 type hearing struct {
-	targetPeriod
+	searchSoFar
 	found []pair.Witness
+	own   []int
+}
+
+// hear searches for the witnesses of series i, no further than it must.
+func (set *Set) hear(ctx context.Context, i int, p *pair.Pair, l model.Labels, search WitnessSearch) (hearing, error) {
+	cache, h := set.pairs.witnesses().found, hearing{searchSoFar: searchSoFar{WitnessSearch: search}}
+	for ; ; h.reach++ {
+		found, ok := cache.Get(h.searchSoFar)
+		if !ok {
+			more, err := set.searchWithin(ctx, set.Partition(i), h.searchSoFar)
+			if err != nil {
+				return h, err
+			}
+			found = slices.Concat(h.found, more)
+			cache.keep(h.searchSoFar, found)
+		}
+		h.found, h.own = found, p.OwnWitnesses(found, l, search.MinT, search.MaxT)
+		hasUp := slices.ContainsFunc(h.own, func(i int) bool { return found[i].IsUp() })
+		// Only a small target is fetched whole.
+		isSmall := !search.OnlyUp && len(found) < mostWitnesses && !slices.ContainsFunc(found, pair.Witness.IsUp)
+		if hasUp || len(h.own) >= mostWitnesses || set.f.sel.Neighbours == nil || h.reach == allElsewhere || (h.reach == upElsewhere && !isSmall) {
+			return h, nil
+		}
+	}
+}
+
+// searchWithin returns the witnesses that a reach adds. It finds none on this node if they cannot be read. The query does not
+// ask for those series, so it does not fail for them.
+func (set *Set) searchWithin(ctx context.Context, of model.Partition, s searchSoFar) (found []pair.Witness, err error) {
+	if s.reach != here {
+		s.OnlyUp = s.reach == upElsewhere
+		return set.f.sel.Neighbours.Elsewhere(of, s.WitnessSearch)
+	}
+	sel := set.selectionOfWitnesses()
+	sel.MinT, sel.MaxT = s.MinT, s.MaxT
+	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, s.Job), equalMatcher(pair.InstanceLabel, s.Instance))
+	sel.Matchers = append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric))
+	if found, _ = set.store.readWitnesses(ctx, sel); len(found) == 0 && !s.OnlyUp {
+		sel.Matchers = ofTarget
+		found, _ = set.store.readWitnesses(ctx, sel)
+	}
+	return found, ctx.Err()
 }
 
 // scrapesFor returns the scrapes that a series and its witnesses show. It seldom adds any to theirs, which are shared.
-func (set *Set) scrapesFor(p *pair.Pair, l model.Labels, hearings []hearing) pair.Scrapes {
+func (set *Set) scrapesFor(p *pair.Pair, hearings []hearing) pair.Scrapes {
 	var name []byte
 	var seen [][]pair.Sighting
 	for _, h := range hearings {
-		minT, maxT := h.span()
-		own := p.OwnWitnesses(h.found, l, minT, maxT)
-		name = append(binary.AppendVarint(name, h.from), byte(len(own)))
-		for _, i := range own {
-			name, seen = append(name, byte(i)), append(seen, h.found[i].Seen)
+		name = codec.AppendVarints(name, h.MinT, int64(h.reach), int64(len(h.own)))
+		for _, i := range h.own {
+			name, seen = codec.AppendCount(name, i), append(seen, h.found[i].Seen)
 		}
 	}
 	cache, key := set.pairs.witnesses().scrapes, testimony{hearings[0].Target, string(name)}
@@ -153,8 +238,8 @@ func (set *Set) scrapesFor(p *pair.Pair, l model.Labels, hearings []hearing) pai
 	}
 	ofWitnesses := len(seen)
 	for _, h := range hearings {
-		if minT, maxT := h.span(); !shared.Cover(p, minT, maxT) {
-			seen = append(seen, p.Sightings(minT, maxT))
+		if !shared.Cover(p, h.MinT, h.MaxT) {
+			seen = append(seen, p.Sightings(h.MinT, h.MaxT))
 		}
 	}
 	if len(seen) == ofWitnesses {
@@ -163,42 +248,18 @@ func (set *Set) scrapesFor(p *pair.Pair, l model.Labels, hearings []hearing) pai
 	return pair.ScrapesOf(slices.Concat(seen...))
 }
 
-// witnessesOf returns none if they cannot be read. The query does not ask for those series, so it does not fail for
-// them, and its series is then judged by its own points.
-func (set *Set) witnessesOf(ctx context.Context, key targetPeriod) []pair.Witness {
-	cache := set.pairs.witnesses().found
-	if found, ok := cache.Get(key); ok {
-		return found
-	}
-	sel := set.selectionOfWitnesses()
-	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, key.Job), equalMatcher(pair.InstanceLabel, key.Instance))
-	sel.MinT, sel.MaxT = key.span()
-	var found []pair.Witness
-	for _, sel.Matchers = range [][]*labels.Matcher{append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric)), ofTarget} {
-		if found, _ = set.store.readWitnesses(ctx, sel); len(found) > 0 {
-			break
-		}
-	}
-	cache.keep(key, found)
-	return found
-}
-
 // selectionOfWitnesses selects the same halves as the set does, in all of the tenant's partitions that the node holds.
 func (set *Set) selectionOfWitnesses() Selection {
 	asked := &set.f.sel
 	ofReplica, _ := splitByLabel(asked.Matchers, asked.ReplicaLabel)
-	return Selection{
-		Tenant: asked.Tenant, Partitions: set.store.openAmong(slices.Concat(asked.Partitions, asked.TenantPartitions)), Matchers: ofReplica,
-		MaxSeries: mostCandidates, ReplicaLabel: asked.ReplicaLabel, Retention: asked.Retention, SureTime: asked.SureTime,
+	partitions := asked.Partitions
+	if asked.Neighbours != nil {
+		partitions = asked.Neighbours.Here()
 	}
-}
-
-// openAmong returns each of some partitions once, if it is open. It overwrites them.
-func (s *Store) openAmong(partitions []model.Partition) []model.Partition {
-	slices.Sort(partitions)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return slices.DeleteFunc(slices.Compact(partitions), func(p model.Partition) bool { return s.shard(p) == nil })
+	return Selection{
+		Tenant: asked.Tenant, Partitions: partitions, Matchers: ofReplica, MaxSeries: mostCandidates, ReplicaLabel: asked.ReplicaLabel,
+		Retention: asked.Retention, SureTime: asked.SureTime, LateHalves: asked.LateHalves, LateAfter: asked.LateAfter,
+	}
 }
 
 func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []pair.Witness, _ error) {
@@ -231,7 +292,7 @@ func (set *Set) bestWitnesses() (best []int) {
 	var candidates []candidate
 	var l model.Labels
 	for i := range set.Len() {
-		if l = set.Labels(i, l); showsASuccessfulScrape(l.Get(model.MetricName)) {
+		if l = set.Labels(i, l); ShowsASuccessfulScrape(l.Get(model.MetricName)) {
 			first, last := set.latest(i).lifetime.Bounds()
 			candidates = append(candidates, candidate{i, len(l), min(last, set.f.sel.MaxT) - max(first, set.f.sel.MinT)})
 		}
@@ -245,7 +306,7 @@ func (set *Set) bestWitnesses() (best []int) {
 	return best
 }
 
-// showsASuccessfulScrape is false for the metrics that Prometheus also writes when a scrape fails, and for those of its rules.
-func showsASuccessfulScrape(metric []byte) bool {
+// ShowsASuccessfulScrape is false for the metrics that Prometheus also writes when a scrape fails, and for those of its rules.
+func ShowsASuccessfulScrape(metric []byte) bool {
 	return !bytes.HasPrefix(metric, []byte("scrape_")) && !bytes.HasPrefix(metric, []byte("ALERTS")) && !bytes.ContainsRune(metric, ':')
 }

@@ -672,7 +672,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1426: a restore through a node of 1a1dfa2e loaded nothing if a tenant had a warning](t1426-a-restore-stopped-at-an-older-node.md)
 - [T1431: a second restore from the bucket took the first one's deletion for a team's](t1431-a-restore-repeated-its-own-deletion.md)
 - [T1455: a restore waited for a role that its node lacked](t1455-a-restore-waited-for-a-role.md)
-- [T1456: an export misses one of a pair's scrapes where two parts meet **(open)**](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
+- [T1456: an export misses one of a pair's scrapes where two parts meet](t1456-an-export-misses-a-pairs-scrape-at-a-seam.md)
 - [T1485: a program that redirected to a node got `backup`'s token](t1485-a-redirect-passed-for-a-member.md)
 - [T1503: a scheme in upper case keeps a restore at the wrong role](t1503-an-upper-case-scheme-defeats-roles.md)
 - [T1520: a replay does not end a series in its first window](t1520-a-replay-leaves-a-series-unended.md)
@@ -859,7 +859,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
 - [A10: tenants from before 0.3.0 mix scopes and Influx buckets in one series](a10-tenants-from-before-030-mix-scopes-and.md)
 - [A11: the warning of rejected series is missing at a node that is behind, and in remote read](a11-the-warning-of-rejected-series-is-missing.md)
-- [A12: uneven or late halves of a pair are mixed in one answer **(open)**](a12-uneven-or-late-halves-of-a-pair.md)
+- [A12: uneven or late halves of a pair are mixed in one answer](a12-uneven-or-late-halves-of-a-pair.md)
 - [A15: queries over seven days are estimates, and yet say that they are complete **(open)**](a15-queries-over-seven-days-are-estimates-and.md)
 - [A16: a lone node that was told to join another cluster served its own data for a moment](a16-a-lone-node-that-is-told-to.md)
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
@@ -929,7 +929,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T622: a pair shows one half's failed scrape beside the other's `up` of 1, and pages as neither would](t622-a-failed-scrapes-report-beside-up-1.md)
 - [T626: `increase` over a subquery of `sum_over_time` of deltas is 0, with no error](t626-increase-of-summed-deltas-is-zero.md)
 - [T627: with promoted attributes, the workers of one instance share a series](t627-workers-of-one-instance-share-a-series.md)
-- [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves **(open)**](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
+- [T628: after a change of `scrape_interval`, a healthy pair's windows have points of both halves](t628-a-healthy-pair-counts-twice-near-a-new-interval.md)
 - [T730: without witnesses, a pair still shows both series when a label changes **(open)**](t730-a-change-of-label-without-witnesses.md)
 - [T732: a tenant from before 0.4.0 keeps the OTLP labels that merge processes](t732-older-tenants-keep-their-otlp-labels.md)
 - [T823: with `honor_labels`, a pair showed both series when a label changed](t823-honored-labels-have-no-witness.md)
@@ -988,6 +988,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U401: a matcher missed a Datadog tag that has several values](u401-a-tag-with-several-values.md)
 - [U402: two releases of Datadog's Agent got a bare 404](u402-datadogs-version-3-got-a-bare-404.md)
 - [U403: Datadog's tags kept their case](u403-datadogs-tags-kept-their-case.md)
+- [U500: when a label changed, a healthy pair's windows had the old series from one half and the new from the other](u500-a-changed-label-counts-twice-in-a-window.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)

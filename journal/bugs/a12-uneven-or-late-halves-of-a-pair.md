@@ -2,11 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**This bug is open** in part.
-
-## Known issue
+## What was wrong
 
 While some of the preferred half's series are late, two series of one scrape come from different halves. And if a half's scrapes are over 2% uneven as the other returns, both halves' points can be counted for an interval.
 
@@ -30,6 +26,12 @@ That does not cover the late half. For it, a series would have to learn that ano
 
 An outside test of the fixes to pairs and SDK gaps read the histories. They cover only the uneven half. And they are alike only without `up`, since a server's stamp equals the timestamp of its half's `up`, and a target's does not. So a fix that reads `up` is possible, and has not been tried.
 
-## The test
+## What fixed it
 
-`TestTwoSeriesOfOneScrapeComeFromOneHalfThoughItIsLate` is marked as expected to fail.
+A rule that looks beyond the watermark [passes over a late half](../a-targets-half.md#a-half-that-is-partly-late) for all the series that it reads. And a series beside a half that has just returned learns from `up` that the halves have stamped its points.
+
+Points that a half never delivers, or delivers behind the watermark, still give way to the other half's, series by series. That is a [limit](../../docs/guarantees.md#limits-of-a-pair).
+
+## The tests
+
+`TestARuleReadsTwoSeriesOfOneScrapeFromOneHalfThoughThatIsPartlyLate` [replaces the marked test](../changed-tests/a-partly-late-half.md). The uneven half is a history of `TestAllSeriesOfATargetAnswerAsOneWholeHalf`.

@@ -2,11 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
+## What was wrong
 
 An export can lack one of a pair's scrapes where two of its blocks meet, if a half missed a scrape in either, and it exits with 0. To have every point, export the halves apart with `--match '{__replica__=~".+"}'`.
 
@@ -22,6 +18,10 @@ Each part is one remote read, which chooses its half by itself. The halves' poin
 
 By reading only. To export both halves would double every sum in the Prometheus that gets them. Parts that overlap would need the node's rule for which points are one scrape in the command too. No fix was built.
 
-## The marked test
+## What fixed it
 
-`TestAnExportHasEachScrapeOfAPairThatChangesHalvesBetweenParts` in `test/cluster`.
+An export, and an import from another cluster, ask for a pair's [timeline](../a-targets-half.md#exports), which does not depend on where the parts are cut.
+
+## The tests
+
+`TestAnExportHasEachScrapeOfAPairThatChangesHalvesBetweenParts` in `test/cluster`, and `TestACopyInPartsHasEachScrapeOfAPairOnceWhereverItIsCut`.

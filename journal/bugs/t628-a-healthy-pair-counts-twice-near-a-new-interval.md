@@ -2,11 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-**This bug is open** in part.
-
-## Known issue
+## What was wrong
 
 For three scrapes after `scrape_interval` is made longer, a healthy pair's windows can have points of both halves. So they can until the second scrape after a zero at a counter's start time. A rate near any change of interval, or near a reload that moves a half's scrapes, can have an edge of each half, and be up to three tenths too low.
 
@@ -70,6 +66,10 @@ Both halves scrape each 15 s until 600 s. Then a has a point at 660 s, and b at 
 
 An outside test of the fixes to pairs and SDK gaps read the histories. They hold only for the first long gaps of a slowdown, and only with misses that are not recorded, since a failed scrape leaves an `up` of 0. They cover neither the rate's mixed edges nor the starting zero. So those may have a fix.
 
+## What fixed it
+
+The rhythm is gone. Halves are joined, and a rate gets the edges of a takeover, only [on proof](../a-targets-half.md#reloads) that a scrape was missed. In the two histories above the window now has one half's points. A counter with a zero at its start learns from `up` that the halves have stamped its points.
+
 ## The tests
 
-`TestAPairsWindowHasOneHalfsPointsAfterAChangeOfInterval` and `TestAHealthyPairAnswersAsOneHalfWhenItsRhythmChanges`. `TestAPairHasARateAsSoonAsOneHalfStopsSkippingScrapes` has the skipped scrapes. `TestAHealthyPairsRateStaysNearItsHalvesWhenItsRhythmChanges` bounds what is left. `TestAHealthyPairAnswersAsOneHalfJustAfterItSlowsDown`, `TestAHealthyPairHasOneHalfsRateJustAfterItSlowsDown` and `TestAHealthyPairHasOneHalfsRateWhenItsRhythmChanges` are marked as expected to fail.
+The three tests that were marked pass unchanged. `TestAHealthyPairAnswersAsOneHalfWhenItsIntervalChangesInStep`, `TestAHealthyPairAnswersAsOneHalfJustAfterAZeroAtTheStart` and `TestAllSeriesOfATargetAnswerAsOneWholeHalf` are new.

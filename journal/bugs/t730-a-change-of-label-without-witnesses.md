@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This can happen to a target that has only a few series, in a cluster with more nodes than replicas. It also happens to a target whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
+When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
 
 ## The cause
 
@@ -38,10 +38,10 @@ The other cases have no such histories.
 
 An outside test of the fixes to pairs and SDK gaps read the histories. They hold, for the series that begins at a takeover, only if steps may not look ahead. With 15 s of lateness, a's next scrape has normally arrived. So a fix that looks ahead may be possible, and has not been tried.
 
-## What would fix it
+## What has been fixed
 
-A node without witnesses could ask a peer for the target's `up`, or tell the coordinator to choose, as it does near a resharding. Both need a new message, and neither has been tried. Nor has a longer history for slow targets, or another way to match points with their scrapes.
+A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-without-up), or the whole of a small target that has none. `TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` shows that. A longer history for slow targets has not been tried, nor has another way to match points with their scrapes.
 
 ## The test
 
-`TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` and `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries` are marked as expected to fail. The other cases have no test.
+`TestALabelThatChangesTwiceAtATakeoverShowsOneSeries` is marked as expected to fail. The other cases have no test.

@@ -10,6 +10,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
+- [The test of a half that is partly late](a-partly-late-half.md)
 - [The benchmark's check of a quantile that ties](a-quantile-that-ties.md)
 - [A replay over stale markers](a-replay-over-stale-markers.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)

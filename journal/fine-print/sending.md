@@ -7,10 +7,10 @@ For that, the upload's first series must have arrived, and it must not be compre
 
 ## Pairs of Prometheus servers
 
-- **If both have missed scrapes in a window,** it follows one half until that misses a scrape, and then the other. Points of different halves stay half an interval apart.
+- **If both have missed scrapes in a window,** it follows one half until that misses a scrape, and then the other. Points of different halves stay half an interval apart. A long gap that both halves share is taken for a change of interval, until one goes on as before.
 - **At a takeover,** `rate`, `changes` and their like begin or end at a point of the preferred half, so each window begins where an earlier one ended. [The guarantees](../../docs/guarantees.md#limits-of-a-pair) say how a pair can still differ from one server.
 - **A plain selector shows the preferred half** until that misses a scrape, so its value can then be two intervals old.
-- **When a series is new,** or back after an hour's silence, its interval is not known until one half has sent two points. Until then both halves' points are shown.
+- **When a series is new,** or back after an hour's silence, its interval is not known until one half has sent two points. Until then both halves' points are shown, unless its target has an `up`.
 - **A target that stamps its own points,** as cAdvisor does, is known by their uneven times, and the points of both halves are shown. If the halves have hardly any times in common, it is read like any other.
 - **Every stored point can be read.** A selector that requires the label, such as `up{__replica__="a"}` or `up{__replica__=~".+"}`, gives each half as a series of its own. One that also accepts its absence, such as `up{__replica__!="b"}`, joins the halves that it matches, and shows no label. So `up{__replica__=""}` has only what was sent without the label.
 - **Exemplars belong to the pair as a whole,** and lack the label. A deletion that picks halves leaves them.

@@ -7,15 +7,10 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAnExportHasEachScrapeOfAPairThatChangesHalvesBetweenParts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T1456", "the export lacks a scrape") {
-		return
-	}
 	n, folder, seam := start(t, 1).Nodes[0], t.TempDir(), time.Now().Add(-time.Hour).Truncate(2*time.Hour)
 	half := func(name string, offset, missed int64) prompb.TimeSeries {
 		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: name}}}

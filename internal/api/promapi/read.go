@@ -58,7 +58,9 @@ func (a api) parseRead(q *request, o *query.Options, queries []remoteread.Query)
 		selectors, err := query.ParseSelectors(texts)
 		selections = selections[:0]
 		for i, matchers := range selectors {
-			selections = append(selections, query.Selection{Matchers: matchers, MinT: queries[i].MinT, MaxT: queries[i].MaxT})
+			selections = append(selections, query.Selection{
+				Matchers: matchers, MinT: queries[i].MinT, MaxT: queries[i].MaxT, Adjoins: q.Header.Get("X-Tidemark-Adjoins") == "true",
+			})
 		}
 		return err
 	})

@@ -133,7 +133,12 @@ type ScanRequest struct {
 	WithoutJunctions bool `protobuf:"varint,87,opt,name=without_junctions,json=withoutJunctions,proto3" json:"without_junctions,omitempty"`
 	// Has the node judge the selected series by its own replicas' outlook: 1 if a sender has been turned away, and 2 if the
 	// tenant is held at all. Earlier releases ignore it.
-	Check         uint32 `protobuf:"varint,100,opt,name=check,proto3" json:"check,omitempty"`
+	Check uint32 `protobuf:"varint,100,opt,name=check,proto3" json:"check,omitempty"`
+	// Lets the node send the leads of pairs, and name late halves. It is set from cluster version 11 on.
+	FollowsTargets bool `protobuf:"varint,110,opt,name=follows_targets,json=followsTargets,proto3" json:"follows_targets,omitempty"`
+	// The ranks of halves whose points beyond the outlook's watermark are passed over.
+	LateHalves    []uint64 `protobuf:"fixed64,111,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	LateAfter     int64    `protobuf:"varint,112,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +376,27 @@ func (x *ScanRequest) GetCheck() uint32 {
 	return 0
 }
 
+func (x *ScanRequest) GetFollowsTargets() bool {
+	if x != nil {
+		return x.FollowsTargets
+	}
+	return false
+}
+
+func (x *ScanRequest) GetLateHalves() []uint64 {
+	if x != nil {
+		return x.LateHalves
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetLateAfter() int64 {
+	if x != nil {
+		return x.LateAfter
+	}
+	return 0
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -419,8 +445,10 @@ type ScanReply struct {
 	Refusal         []byte `protobuf:"bytes,102,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Waiting         bool   `protobuf:"varint,103,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Overdue         bool   `protobuf:"varint,104,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ranks of halves that are late for some series, of which a less preferred half has come further.
+	LateHalves    []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanReply) Reset() {
@@ -635,6 +663,13 @@ func (x *ScanReply) GetOverdue() bool {
 	return false
 }
 
+func (x *ScanReply) GetLateHalves() []uint64 {
+	if x != nil {
+		return x.LateHalves
+	}
+	return nil
+}
+
 // A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +731,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xaa\a\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\x93\b\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -738,8 +773,13 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\tsure_time\x18< \x01(\x03R\bsureTime\x12\x14\n" +
 	"\x05asker\x18F \x01(\x06R\x05asker\x12+\n" +
 	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctions\x12\x14\n" +
-	"\x05check\x18d \x01(\rR\x05checkB\r\n" +
-	"\v_generation\"\x87\x06\n" +
+	"\x05check\x18d \x01(\rR\x05check\x12'\n" +
+	"\x0ffollows_targets\x18n \x01(\bR\x0efollowsTargets\x12\x1f\n" +
+	"\vlate_halves\x18o \x03(\x06R\n" +
+	"lateHalves\x12\x1d\n" +
+	"\n" +
+	"late_after\x18p \x01(\x03R\tlateAfterB\r\n" +
+	"\v_generation\"\xa8\x06\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -769,7 +809,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x10unseen_watermark\x18e \x01(\x03R\x0funseenWatermark\x12\x18\n" +
 	"\arefusal\x18f \x01(\fR\arefusal\x12\x18\n" +
 	"\awaiting\x18g \x01(\bR\awaiting\x12\x18\n" +
-	"\aoverdue\x18h \x01(\bR\aoverdue\"8\n" +
+	"\aoverdue\x18h \x01(\bR\aoverdue\x12\x1f\n" +
+	"\vlate_halves\x18n \x03(\x06R\n" +
+	"lateHalves\"8\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"

@@ -31,9 +31,9 @@ type decoder struct {
 	takesLoneHalves bool
 }
 
-// hasHalves reports whether the parts of a series are of several halves.
+// hasHalves reports whether the parts of a series are of several halves, or have a lead.
 func hasHalves(parts []part) bool {
-	return slices.ContainsFunc(parts[1:], func(p part) bool { return !bytes.Equal(p.rank(), parts[0].rank()) })
+	return slices.ContainsFunc(parts, func(p part) bool { return p.isLead() || !bytes.Equal(p.rank(), parts[0].rank()) })
 }
 
 // decode joins the parts of a series, which it may reorder. The histograms point into them.
@@ -41,11 +41,11 @@ func (d *decoder) decode(parts []part) (Series, error) {
 	if !hasHalves(parts) && (!d.takesLoneHalves || parts[0].sender() == 0) {
 		return Series{Samples: &d.samples}, d.decodeHalf(parts)
 	}
-	slices.SortFunc(parts, func(a, b part) int { return bytes.Compare(a.rank(), b.rank()) })
+	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(bytes.Compare(a.rank(), b.rank()), compareLeads(a, b)) })
 	d.pair.Reset(parts[0].labels)
 	for held := 0; len(parts) > 0; {
 		n := 1
-		for n < len(parts) && bytes.Equal(parts[n].rank(), parts[0].rank()) {
+		for n < len(parts) && bytes.Equal(parts[n].rank(), parts[0].rank()) && parts[n].isLead() == parts[0].isLead() {
 			n++
 		}
 		late, err := lateIn(parts[:n])
@@ -56,14 +56,30 @@ func (d *decoder) decode(parts []part) (Series, error) {
 		if err != nil {
 			return Series{}, err
 		}
-		half := d.pair.Add()
+		var half *chunk.Points
+		if parts[0].isLead() {
+			half = d.pair.AddToLead(parts[0].sender())
+		} else {
+			half = d.pair.Add()
+			d.pair.SetLate(late)
+			d.pair.SetSender(parts[0].sender())
+		}
 		d.samples.AddTo(half)
 		half.Normalize()
-		d.pair.SetLate(late)
-		d.pair.SetSender(parts[0].sender())
 		parts = parts[n:]
 	}
 	return Series{Pair: &d.pair, Samples: &d.samples}, nil
+}
+
+// compareLeads sorts the parts of a lead last.
+func compareLeads(a, b part) int {
+	switch {
+	case a.isLead() == b.isLead():
+		return 0
+	case a.isLead():
+		return 1
+	}
+	return -1
 }
 
 // decodeHalf joins in d.samples the parts that one sender's series has in different partitions.

@@ -29,6 +29,14 @@ func AppendHalf(batch []byte, l model.Labels, rank uint64, late pair.Late, s *sh
 	return Append(batch, model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), half), s)
 }
 
+// AppendLead adds one half's scrapes of the lead that the pair with some labels follows. An empty list of delays marks them.
+func AppendLead(batch []byte, l model.Labels, rank uint64, scrapes *chunk.Points) []byte {
+	half := pair.Late{}.Append(binary.BigEndian.AppendUint64(nil, rank))
+	return Append(batch, model.AppendLabel(slices.Clip(l), []byte(model.HalfLabel), half), &shard.Samples{T: scrapes.T, V: scrapes.V})
+}
+
+func (p part) isLead() bool { return len(p.half) == 9 && p.half[8] == 0 }
+
 // rank tells one half from another, and sorts the preferred first.
 func (p part) rank() []byte { return p.half[:min(len(p.half), 8)] }
 

@@ -49,6 +49,10 @@ type execution struct {
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 	omitted omission
+	// lateHalves are those that the check for lagging series has found.
+	lateHalves lateHalves
+	// neighbours are those of the current task. They are nil if the node does not know the tenant.
+	neighbours *neighbours
 	// finished holds the results of the pipelines so far.
 	finished pipeline.Buffers
 }
@@ -68,7 +72,8 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
-	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(), Queued: queued, Busy: busy}
+	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
+		LateHalves: x.lateHalves.ranks, Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -82,9 +87,11 @@ func (x *execution) ReserveResult(n int) error {
 	return x.lease.Grow(2 * int64(n))
 }
 
+const seriesLimit = "max_query_series"
+
 // TooManySeries is the error of a query that selects more than limit.
 func TooManySeries(limit int64) error {
-	return budget.Exceeded("max_query_series", "it selects more than %d series; add matchers, or raise the tenant's limit", limit)
+	return budget.Exceeded(seriesLimit, "it selects more than %d series; add matchers, or raise the tenant's limit", limit)
 }
 
 // TooManyPoints is the error of a query that reads more than limit.
@@ -118,6 +125,8 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Downsampled:  need,
 		Retention:    x.Retention,
 		SureTime:     x.SureTime,
+		LateHalves:   x.LateHalves,
+		LateAfter:    x.LateAfter,
 	}
 }
 
@@ -168,17 +177,21 @@ func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
 }
 
 // series is points, but leaves the choice between the halves of a pair to its caller.
-func (c *cursor) series(ctx context.Context, t *Task) (s raw.Series, err error) {
+func (c *cursor) series(ctx context.Context, x *execution, t *Task) (s raw.Series, err error) {
 	s.Samples = &c.samples
 	switch {
-	case c.set.HasPairs() && t.takesInstants() && c.set.FollowsTarget(c.index):
+	case !c.set.HasPairs():
+		_, err = c.points(ctx)
+	case t.takesInstants() && c.set.FollowsTarget(c.index):
 		s.Pair, err = c.set.ReadInstants(ctx, c.index, &c.samples)
+	case x.takesLead(t, c):
+		s.Pair, err = c.set.ReadWindows(ctx, c.index, t.function(), &c.samples)
 	case c.set.IsPair(c.index):
 		s.Pair, err = c.set.ReadPair(ctx, c.index, &c.samples)
 	default:
 		_, err = c.points(ctx)
 	}
-	if s.Pair != nil {
+	if s.Pair != nil && err == nil {
 		read := s.Pair.Count(t.MinT)
 		if c.set.IsPair(c.index) {
 			read = (read + 1) / 2 // A pair counts once towards max_query_points.
@@ -221,6 +234,8 @@ func (x *execution) buffer(n int) *seriesBuffer {
 type setScan struct {
 	*execution
 	set *shard.Set
+	// only, unless it is nil, lists the series to visit.
+	only []int
 	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
 	claim int
 	next  atomic.Int64
@@ -228,12 +243,31 @@ type setScan struct {
 
 // visitSeries shows every series of a set to exactly one visitor. It starts with one visitor on the caller's core,
 // which is all that most tasks need. Work that outlasts firstEffort is shared between several cores.
+// A series that needs witnesses from other nodes is put off until those of all such series have been fetched.
 func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor func() (visitor, error)) error {
+	err := x.visitOnly(ctx, set, nil, newVisitor)
+	for err == nil && x.neighbours != nil && len(x.neighbours.putOff) > 0 {
+		var only []int
+		if only, err = x.neighbours.fetch(ctx); err == nil {
+			err = x.visitOnly(ctx, set, only, newVisitor)
+		}
+	}
+	return err
+}
+
+func (s *setScan) len() int {
+	if s.only != nil {
+		return len(s.only)
+	}
+	return s.set.Len()
+}
+
+func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, newVisitor func() (visitor, error)) error {
 	v, err := newVisitor()
 	if err != nil {
 		return err
 	}
-	s := &setScan{execution: x, set: set}
+	s := &setScan{execution: x, set: set, only: only}
 	first := &worker{setScan: s, visitor: v, buffer: x.buffer(0), end: math.MaxInt}
 	if err := first.work(ctx, firstEffort); err != nil || first.finished {
 		return err
@@ -241,7 +275,7 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 	s.claim = first.at * (turnEffort / firstEffort)
 	first.end = first.at
 	s.next.Store(int64(first.at))
-	turns := set.Len() / s.claim
+	turns := s.len() / s.claim
 	if turns <= 1 {
 		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
 	}
@@ -260,7 +294,8 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
 	if len(x.layout.Spans) > 0 {
-		selection.TenantPartitions = x.layout.Partitions()
+		x.neighbours = &neighbours{x: x, task: t}
+		selection.Neighbours = x.neighbours
 	}
 	if t.Kind == Pipeline && t.Tags == nil {
 		selection.NeededLabels = t.Pipeline.NeededLabels()
@@ -327,12 +362,14 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			w.end = int(w.next.Add(int64(w.claim)))
 			w.at = w.end - w.claim
 		}
-		w.finished = w.at >= w.set.Len()
+		w.finished = w.at >= w.len()
 		if w.finished {
 			break
 		}
 		c.index = w.at
-		if w.at >= w.prefetched {
+		if w.only != nil {
+			c.index = w.only[w.at]
+		} else if w.at >= w.prefetched {
 			w.set.Prefetch(w.at)
 			w.prefetched = w.at + shard.PrefetchBatch
 		}
@@ -341,6 +378,9 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			continue
 		}
 		more, err := w.visitor.visit(ctx, c)
+		if err == errPutOff {
+			more, err = checkEffort, w.neighbours.putOffSeries(c.index)
+		}
 		if c.samples.Disputed {
 			c.samples.Disputed = false
 			w.disputed.Store(true)

@@ -142,7 +142,11 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if !x.Outlook.AsksForLagging() && !mayDrop(c.set, c.index) {
 		return dst, nil
 	}
-	d, err := CheckSeries(ctx, x.Outlook, c.set, c.index, &c.samples)
+	d, halves, err := checkHalves(ctx, x.Outlook, c.set, c.index, &c.samples)
+	if x.FollowsTargets && x.Background && x.Outlook.AsksForLagging() {
+		x.lateHalves.note(halves)
+		d = x.withoutLateHalves(d, halves)
+	}
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	if err != nil || (d.Watermark >= x.Outlook.Limit && !d.Vouches && d.Dropped == nil) {
 		return dst, err
@@ -198,6 +202,12 @@ func readSpan(r *codec.Reader) watermark.Span {
 // The halves of a pair are checked apart, because their merged points would hide which sender stopped when. The pair is
 // complete as far as both halves are, and also as far as either has come without any gap.
 func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (LaggingSeries, error) {
+	d, _, err := checkHalves(ctx, o, set, i, buffer)
+	return d, err
+}
+
+// checkHalves is CheckSeries, and for a pair also returns how far each half has come.
+func checkHalves(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (_ LaggingSeries, each []progress, _ error) {
 	halves, from, to := set.Halves(i)
 	mark := int64(math.MaxInt64)
 	awaited, vouches, stays := false, false, false
@@ -205,12 +215,12 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 	unbroken := int64(math.MinInt64)
 	failedAt, err := failedScrapes(ctx, set, i, buffer)
 	if err != nil {
-		return LaggingSeries{}, err
+		return LaggingSeries{}, nil, err
 	}
 	for half := from; half < to; half++ {
 		e, err := readEvidence(ctx, o, halves, half, buffer)
 		if err != nil {
-			return LaggingSeries{}, err
+			return LaggingSeries{}, nil, err
 		}
 		own, isAwaited := o.Series(e)
 		dropped = append(dropped, o.Dropped(e)...)
@@ -224,12 +234,13 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			stays = stays && mark == own
 		}
 		if to-from > 1 {
-			unbroken = max(unbroken, unbrokenUntil(*o, e, failed))
+			each = append(each, progress{halves.ID(half).Rank(), own, unbrokenUntil(*o, e, failed), isAwaited, len(e.Times) > 0})
+			unbroken = max(unbroken, each[len(each)-1].unbroken)
 		}
 	}
 	return LaggingSeries{
 		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Stays: stays, Vouches: vouches, Dropped: dropped,
-	}, nil
+	}, each, nil
 }
 
 func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {

@@ -21,15 +21,21 @@ func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model
 	if t.Kind == Windows {
 		for rank, half := range s.Pair.Halves {
 			s.Fill(func(points *chunk.Points) { points.Add(half, 0, half.Len()) })
-			dst = raw.AppendHalf(dst, l, uint64(rank), s.Pair.Late(rank), s.Samples)
+			dst = raw.AppendHalf(dst, l, s.Pair.Sender(rank), s.Pair.Late(rank), s.Samples)
+		}
+		for sender, scrapes := range s.Pair.Lead {
+			dst = raw.AppendLead(dst, l, sender, scrapes)
 		}
 		return dst, nil
 	}
 	var err error
 	s.Fill(func(points *chunk.Points) {
-		if t.Kind == Instants {
+		switch {
+		case t.Kind == Instants:
 			s.Pair.Instants(t.MinT, t.MaxT, points)
-		} else {
+		case t.Adjoins:
+			err = s.Pair.Timeline(ctx, t.MinT, t.MaxT, points)
+		default:
 			err = s.Pair.Raw(ctx, t.MinT, t.MaxT, points)
 		}
 	})
@@ -42,6 +48,20 @@ func (x *execution) appendPair(ctx context.Context, dst []byte, t *Task, l model
 // takesInstants reports whether the task is that of an instant selector.
 func (t *Task) takesInstants() bool {
 	return t.Kind == Instants || (t.Kind == Pipeline && t.Pipeline.Window.LooksBack())
+}
+
+// function is the task's range function, as far as a node knows it.
+func (t *Task) function() pair.Function {
+	if t.Kind != Pipeline {
+		return pair.Function{}
+	}
+	return pair.FunctionNamed(t.Pipeline.Window.Func)
+}
+
+// takesLead reports whether a task's windows of the cursor's series may follow the series' target.
+func (x *execution) takesLead(t *Task, c *cursor) bool {
+	takesWindows := (t.Kind == Pipeline && !t.takesInstants()) || (t.Kind == Windows && x.FollowsTargets)
+	return takesWindows && (c.set.IsPair(c.index) || (c.set.MayHaveAPartner(c.index) && !t.function().IsOfSteps()))
 }
 
 // History is how far before its range a task needs the halves of pairs.
@@ -60,7 +80,11 @@ func (t *Task) ReadsPoints() bool { return t.Kind == Points || t.Kind == Instant
 
 // AsHalves returns the task whose results ChooseHalves needs for one that ReadsPoints.
 func (t *Task) AsHalves() Task {
-	return Task{Kind: Halves, Matchers: t.Matchers, Tags: t.Tags, MinT: pair.Before(t.MinT, t.History()), MaxT: t.MaxT}
+	halves := Task{Kind: Halves, Matchers: t.Matchers, Tags: t.Tags, MinT: pair.Before(t.MinT, t.History()), MaxT: t.MaxT}
+	if t.Adjoins {
+		halves.MaxT = pair.After(t.MaxT, pair.LongHistory)
+	}
+	return halves
 }
 
 // halvesLister takes every series, since one without a replica label may be part of a pair in another partition.
@@ -94,23 +118,28 @@ func (s *Server) ChooseHalves(
 	err = x.eachFetched(ctx, halves, len(byTarget) > 0, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
 		before := len(batch)
 		if s.Pair != nil {
-			if own := byTarget[pair.TargetOf(l)]; own != nil && len(s.Pair.Changes(t.MinT)) > 0 {
+			switch own := byTarget[pair.TargetOf(l)]; {
+			case own == nil:
+			case t.takesInstants() && len(s.Pair.Changes(t.MinT)) > 0:
 				s.Pair.SetScrapes(pair.ScrapesOf(s.Pair.Testimony(own, l, math.MinInt64, math.MaxInt64)))
+			case t.Kind == Windows && s.Pair.NeedsLead(t.MinT, pair.Function{}) && !s.Pair.IsAlone(own):
+				s.Pair.Follow(own, s.Pair.OwnWitnesses(own, l, math.MinInt64, math.MaxInt64))
 			}
 			batch, err = x.appendPair(ctx, batch, t, l, s)
 		} else {
-			batch = appendWithoutHistory(batch, l, s.Samples, t.MinT)
+			batch = appendWithoutHistory(batch, l, s.Samples, t.MinT, t.MaxT)
 		}
 		return cmp.Or(err, x.Grow(int64(len(batch)-before)))
 	})
 	return batch, err
 }
 
-// appendWithoutHistory adds a single sender's series to a batch, as readPoints would for a range that begins at minT.
-func appendWithoutHistory(batch []byte, l model.Labels, s *shard.Samples, minT int64) []byte {
+// appendWithoutHistory adds a single sender's series to a batch, as readPoints would for a range from minT to maxT.
+func appendWithoutHistory(batch []byte, l model.Labels, s *shard.Samples, minT, maxT int64) []byte {
 	first, _ := slices.BinarySearch(s.T, minT)
-	isEarly := func(h model.Histogram) bool { return h.T < pair.Before(minT, leadIn) }
-	kept := shard.Samples{T: s.T[first:], V: s.V[first:], Histograms: slices.DeleteFunc(s.Histograms, isEarly)}
+	end := max(first, (&chunk.Points{T: s.T}).Until(maxT))
+	isOutside := func(h model.Histogram) bool { return h.T < pair.Before(minT, leadIn) || h.T > maxT }
+	kept := shard.Samples{T: s.T[first:end], V: s.V[first:end], Histograms: slices.DeleteFunc(s.Histograms, isOutside)}
 	if len(kept.T)+len(kept.Histograms) == 0 {
 		return batch
 	}

@@ -43,7 +43,7 @@ func TestASealedPairAnswersAsItsWholeHalfDoes(t *testing.T) {
 		set, err := store.Select(t.Context(), sel)
 		require.NoError(t, err)
 		defer set.Close()
-		s, err := (&cursor{set: set}).series(t.Context(), &Task{MinT: sel.MinT})
+		s, err := (&cursor{set: set}).series(t.Context(), nil, &Task{MinT: sel.MinT})
 		require.NoError(t, err)
 		row := make([]float64, grid.Count)
 		if evaluator := kernel.NewWindowEvaluator(w, grid); name == "pair" {

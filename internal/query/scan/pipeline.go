@@ -53,7 +53,7 @@ type pipelineVisitor struct {
 }
 
 func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
-	s, err := c.series(ctx, w.task)
+	s, err := c.series(ctx, w.x, w.task)
 	if err != nil {
 		return 0, err
 	}

@@ -74,9 +74,17 @@ type Request struct {
 	ReplicaLabel string
 	// Asker, unless it is 0, tells a rule from others with the same selectors.
 	Asker uint64
+	// FollowsTargets says that the coordinator can read the leads of pairs, and acts on Work.LateHalves.
+	FollowsTargets bool
+	// LateHalves and LateAfter are shard.Selection's.
+	LateHalves []uint64
+	LateAfter  int64
 
 	// layout is the tenant's as the serving node knows it. It has no spans if the node does not.
 	layout tenant.Layout
+	// tenant is set with it, and so is the least watermark of the replicas that are read.
+	tenant    *tenant.Tenant
+	watermark int64
 	// bytes is the memory that a decoded request holds. It can be large if the partners of a join are in it.
 	bytes int
 }
@@ -115,6 +123,8 @@ type Task struct {
 	KeysOn     []string // the labels of Keys
 	// Tags, if set, gives the series their hosts' tags, and picks among them. A task of the kind Keys has none.
 	Tags *hosttags.Join
+	// Adjoins gives a pair's Points as in pair.Pair.Timeline. Only the coordinator knows of it, and chooses them.
+	Adjoins bool
 
 	// For a Pipeline:
 	Pipeline *pipeline.Pipeline
@@ -143,6 +153,7 @@ func (q *Request) Encode() ([]byte, error) {
 		Retention: int64(q.Retention), SureTime: q.SureTime, CompleteBeyond: q.CompleteBeyond, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker,
+		FollowsTargets: q.FollowsTargets, LateHalves: q.LateHalves, LateAfter: q.LateAfter,
 		WithoutJunctions: true, // Or a node of the last release would add them.
 		Partitions:       make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
@@ -177,6 +188,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable, Check: Check(m.Check),
 		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker,
+		FollowsTargets: m.FollowsTargets, LateHalves: m.LateHalves, LateAfter: m.LateAfter,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

@@ -56,8 +56,10 @@ type Config struct {
 	Guard *crashguard.Guard
 	Self  rpc.NodeID
 	// Tenant looks a tenant up, and gives nil if it can't soon.
-	Tenant      func(ctx context.Context, id string) *tenant.Tenant
-	Replica     func(model.Partition) (Replica, bool)
+	Tenant  func(ctx context.Context, id string) *tenant.Tenant
+	Replica func(model.Partition) (Replica, bool)
+	// Fetch runs a request's tasks on some partitions, wherever those are. It returns all results of all tasks.
+	Fetch       func(ctx context.Context, t *tenant.Tenant, q *Request, lease *budget.Lease, partitions []model.Partition) (results [][]byte, complete bool, _ error)
 	WaitApplied func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error
 }
 
@@ -206,11 +208,12 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 // which to check the selected series, if any.
 func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, reply *Reply) (outlook *watermark.Outlook) {
 	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
-		q.layout = t.Layout
+		q.tenant, q.layout = t, t.Layout
 		reply.Watermark = math.MaxInt64
 		for _, r := range replicas {
 			reply.Watermark = min(reply.Watermark, r.Mark(t))
 		}
+		q.watermark = reply.Watermark
 		outlook = s.outlookToCheck(q, t, replicas, reply.Watermark)
 	}
 	if q.ChangesSince != 0 {

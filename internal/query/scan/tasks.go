@@ -94,7 +94,7 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 	selected, moved := x.series, x.moved
 	asked := t
 	appendPoints := func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
-		s, err := c.series(ctx, &t)
+		s, err := c.series(ctx, x, &t)
 		switch {
 		case err != nil:
 			return dst, err

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
@@ -21,34 +22,57 @@ import (
 
 // WitnessTask returns the task that fetches those, given the results of a task's AsHalves. It is nil if none are needed.
 func (s *Server) WitnessTask(ctx context.Context, q Request, lease *budget.Lease, t *Task, halves [][]byte) (*Task, error) {
-	if !t.takesInstants() {
+	if !t.takesInstants() && !(t.Kind == Windows && q.FollowsTargets) {
 		return nil, nil
 	}
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
-	instances := map[string]bool{}
-	task := &Task{Kind: Halves, MinT: math.MaxInt64, MaxT: math.MinInt64}
+	var searches []shard.WitnessSearch
 	err := x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
-		if instance := l.Get(pair.InstanceLabel); s.Pair != nil && instance != nil {
+		switch target := pair.TargetOf(l); {
+		case s.Pair == nil || target.Instance == "":
+		case t.Kind == Windows && s.Pair.NeedsLead(t.MinT, pair.Function{}):
+			searches = append(searches, shard.WitnessSearch{Target: target, MinT: pair.Before(t.MinT, pair.History), MaxT: t.MaxT})
+		case t.Kind != Windows:
 			if changes := s.Pair.Changes(t.MinT); len(changes) > 0 {
-				instances[regexp.QuoteMeta(strings.ToValidUTF8(string(instance), ""))] = true
-				task.MinT = min(task.MinT, slices.Min(changes)-pair.History)
-				task.MaxT = max(task.MaxT, slices.Max(changes)+pair.History)
+				searches = append(searches, shard.WitnessSearch{Target: target, MinT: slices.Min(changes) - pair.History, MaxT: slices.Max(changes) + pair.History})
 			}
 		}
 		return nil
 	})
-	if err != nil || len(instances) == 0 {
+	if err != nil || len(searches) == 0 {
 		return nil, err
 	}
-	pattern := strings.Join(slices.Sorted(maps.Keys(instances)), "|")
-	if len(pattern) > MaxRegexSize/4 {
-		pattern = ".+"
+	return new(witnessTask(t, q.ReplicaLabel, searches, true)), nil
+}
+
+// witnessTask returns a task that fetches at least what some searches for a task's series ask for.
+func witnessTask(t *Task, replicaLabel string, searches []shard.WitnessSearch, onlyUp bool) Task {
+	task := Task{Kind: Halves, MinT: math.MaxInt64, MaxT: math.MinInt64}
+	jobs, instances := map[string]bool{}, map[string]bool{}
+	for _, s := range searches {
+		jobs[s.Job], instances[s.Instance] = true, true
+		task.MinT, task.MaxT = min(task.MinT, s.MinT), max(task.MaxT, s.MaxT)
 	}
-	ofReplica := slices.DeleteFunc(slices.Clone(t.Matchers), func(m *labels.Matcher) bool { return m.Name != q.ReplicaLabel })
-	task.Matchers = append(ofReplica, &labels.Matcher{Type: labels.MatchEqual, Name: model.MetricName, Value: pair.UpMetric},
-		&labels.Matcher{Type: labels.MatchRegexp, Name: pair.InstanceLabel, Value: pattern})
-	return task, nil
+	task.Matchers = slices.DeleteFunc(slices.Clone(t.Matchers), func(m *labels.Matcher) bool { return m.Name != replicaLabel })
+	task.Matchers = append(task.Matchers, anyOf(pair.JobLabel, jobs), anyOf(pair.InstanceLabel, instances))
+	if onlyUp {
+		task.Matchers = append(task.Matchers, &labels.Matcher{Type: labels.MatchEqual, Name: model.MetricName, Value: pair.UpMetric})
+	}
+	return task
+}
+
+// anyOf returns a matcher of some values, or of all if those are too many.
+func anyOf(name string, values map[string]bool) *labels.Matcher {
+	var quoted []string
+	for _, value := range slices.Sorted(maps.Keys(values)) {
+		quoted = append(quoted, regexp.QuoteMeta(strings.ToValidUTF8(value, "")))
+	}
+	pattern := strings.Join(quoted, "|")
+	if len(pattern) > MaxRegexSize/4 {
+		pattern = ".*"
+	}
+	return &labels.Matcher{Type: labels.MatchRegexp, Name: name, Value: pattern}
 }
 
 // eachFetched visits, on a core, the series in the results of a task of the kind Halves. See raw.Share.EachPair.
@@ -67,7 +91,12 @@ func (x *execution) eachFetched(
 		if asPairs {
 			each = shares[0].EachPair
 		}
-		return each(ctx, x.Grow, func(l model.Labels, s raw.Series) error { return visit(ctx, l, s) })
+		return each(ctx, x.Grow, func(l model.Labels, s raw.Series) error {
+			if s.Pair != nil {
+				s.Pair.PassOver(x.LateHalves, x.LateAfter)
+			}
+			return visit(ctx, l, s)
+		})
 	})
 }
 
@@ -79,7 +108,7 @@ func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte) (map[p
 		return found, nil
 	}
 	return found, x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
-		if s.Pair == nil {
+		if s.Pair == nil || !shard.ShowsASuccessfulScrape(l.Get(model.MetricName)) {
 			return nil
 		}
 		w := s.Pair.AsWitness(l, math.MinInt64, math.MaxInt64)

@@ -14,9 +14,12 @@ import "slices"
 // if a counter was reset.
 func (w *windows) hasBothEdges(h *half, interval int64) bool {
 	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
-	hasReset := func(o *half) bool { return len(o.fallsIn(o.lo, o.hi)) > 0 }
-	return first != last && first.time()-w.minT < interval && w.maxT-last.time() < interval &&
-		!slices.ContainsFunc(w.present, hasReset)
+	return first != last && first.time()-w.minT < interval && w.maxT-last.time() < interval && !w.hasReset()
+}
+
+// hasReset reports whether some half's value falls in the window.
+func (w *windows) hasReset() bool {
+	return slices.ContainsFunc(w.present, func(h *half) bool { return len(h.fallsIn(h.lo, h.hi)) > 0 })
 }
 
 // moveEdges gives a window the edges by which it misses no rise, and stretches none further than one server does.
@@ -43,7 +46,7 @@ func (p *Pair) moveEdges(interval int64, isPreferredsOwn bool) {
 func (p *Pair) widen(interval int64) {
 	w := &p.windows
 	first, last := w.edges()
-	takesOver := first.wasLateFor(w.minT-1+interval) || (first.hasJustCome(interval) && p.wasRunning())
+	takesOver := first.wasLateFor(w.minT-1+interval) || (p.hasJustCome(first, interval) && p.wasRunning())
 	from, until := first, last
 	for _, o := range w.present {
 		earliest, latest := ref{o, o.lo}, ref{o, o.hi - 1}
@@ -52,7 +55,7 @@ func (p *Pair) widen(interval int64) {
 		if opens && isAtEdge && w.precedes(earliest, from, interval) {
 			from = earliest
 		}
-		closes := (o.rank < last.rank && !latest.hasJustCome(interval)) || w.maxT-last.time() >= last.slowerOf(interval)
+		closes := (o.rank < last.rank && !p.hasJustCome(latest, interval)) || w.maxT-last.time() >= interval
 		if closes && w.precedes(until, latest, interval) && latest.time() > max(from.time(), first.time()) {
 			until = latest
 		}
@@ -141,9 +144,9 @@ func (p *Pair) wasRunning() bool {
 }
 
 // hasJustCome reports whether the half has missed the scrape before this one, as far as any history could show that.
-func (r ref) hasJustCome(interval int64) bool {
+func (p *Pair) hasJustCome(r ref, interval int64) bool {
 	before, ok := r.previous()
-	return interval < LongHistory && (!ok || r.time()-before.time() > r.slowerOf(interval)*3/2)
+	return interval < LongHistory && (!ok || !p.isUsual(gap{before, r.time()}))
 }
 
 // beginAt makes a point the first. It takes the place of the old one, unless the series turns there, since a short

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/value"
 )
 
 // prepare does once what all windows share.
@@ -52,11 +54,29 @@ func (p *Pair) findMeasured() {
 		h.filtered.Reset()
 		h.measured = &h.filtered
 	}
-	p.eachMeasured(func(h *half, at place) { copyPoint(&h.filtered, &h.stored, int(at.at)) })
+	if p.report == NoReport {
+		for i := range p.halves {
+			p.halves[i].filterMarkers()
+		}
+	} else {
+		p.eachMeasured(func(h *half, at place) { copyPoint(&h.filtered, &h.stored, int(at.at)) })
+	}
 	w.gaps = noGaps()
 	for i := range p.halves {
 		w.gaps.include(p.halves[i].filtered.T)
 	}
+}
+
+// filterMarkers fills filtered for a series that reports no failures, and so needs no other half to excuse any.
+func (h *half) filterMarkers() {
+	from := 0
+	for i := range h.stored.T {
+		if value.IsStaleNaN(valueAt(&h.stored, i)) {
+			h.filtered.Add(&h.stored, from, i)
+			from = i + 1
+		}
+	}
+	h.filtered.Add(&h.stored, from, h.stored.Len())
 }
 
 // eachMeasured visits the points that windows may have, in order of time.
@@ -102,7 +122,7 @@ func (p *Pair) findHoles(ctx context.Context) error {
 			}
 			isHole := slices.ContainsFunc(w.present, func(o *half) bool {
 				next, ok := o.after(times[at])
-				return ok && next.time() < times[at+1] && gap > min(ref{h, at}.gapsNear().shortest, next.gapsNear().shortest)*3/2
+				return ok && next.time() < times[at+1] && gap > min(ref{h, at}.spacing(), next.spacing())*3/2
 			})
 			if isHole {
 				h.holes = append(h.holes, at)

@@ -202,7 +202,13 @@ func (p *Pair) lastGap(at place, since int64) int64 {
 // would make the series hop between the halves, and a counter fall if their clocks differ.
 func (p *Pair) repeatsPreferred(at place, newest []place) bool {
 	for _, other := range newest {
-		if other.half < at.half && p.outcome(other) == live && p.isSameScrape(at, other) {
+		if other.half >= at.half || p.outcome(other) != live {
+			continue
+		}
+		// A young series has too few points to show the interval.
+		own, isKnown := p.scrapeOf(at)
+		others, areKnown := p.scrapeOf(other)
+		if areKnown = areKnown && isKnown; (areKnown && p.target.scrapes.isSameScrape(own.place, others.place)) || (!areKnown && p.isSameScrape(at, other)) {
 			return !p.isUnsettled(other)
 		}
 	}
@@ -218,7 +224,7 @@ func (p *Pair) isSameScrape(at, earlier place) bool {
 	age := at.t - earlier.t
 	// If the earlier point's half has died, that point must stay within the lookback until this half's next.
 	lastsUntilNext := age+interval < History
-	return age < interval && lastsUntilNext && !p.hasTargetsStamps(since, at.t)
+	return age < interval && lastsUntilNext && (p.isOfScrapes || !p.hasTargetsStamps(since, at.t))
 }
 
 // instantsOfTwo is Instants for two halves that have only live points. That is the usual case, and takes no sweep.

@@ -59,3 +59,19 @@ func (p *Pair) SetLate(l Late) { p.halves[len(p.halves)-1].late = l }
 
 // Late returns what SetLate was told of a half.
 func (p *Pair) Late(rank int) Late { return p.halves[rank].late }
+
+// PassOver drops the points after some time of the halves that some senders have written, if another half was running then.
+// It must come before any choice.
+func (p *Pair) PassOver(senders []uint64, after int64) {
+	standsIn := func(h half) bool {
+		return !slices.Contains(senders, h.sender) && h.stored.Len() > 0 && h.stored.T[h.stored.Len()-1] >= Before(after, History)
+	}
+	if len(senders) == 0 || !slices.ContainsFunc(p.halves, standsIn) {
+		return
+	}
+	for i := range p.halves {
+		if h := &p.halves[i]; slices.Contains(senders, h.sender) {
+			h.stored.Keep(0, countUntil(h.stored.T, after))
+		}
+	}
+}

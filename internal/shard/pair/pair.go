@@ -13,6 +13,7 @@
 //     no interval passes without a scrape, its window begins no later than that of a range less an interval before has
 //     ended, and a rate's points span no less than one server's. So no rise is shown for less time, or stretched further.
 //     That holds too if the earlier window lacked some points, as long as [Pair.SetLate] has told of them.
+//   - All series of a target have the same half in a window, also those that begin or end in it. See lead.go.
 //   - The window of an anchored or smoothed range includes its anchors. See anchors.go.
 //   - A stale marker, or the report of a failed scrape, counts as a missed scrape while another half is reaching the
 //     target. See reports.go.
@@ -45,18 +46,27 @@ const (
 // Before returns the time that lies a history before t, as far as there is one.
 func Before(t, history int64) int64 { return max(t, math.MinInt64+history) - history }
 
+// After returns the time that lies a history after t, as far as there is one.
+func After(t, history int64) int64 { return min(t, math.MaxInt64-history) + history }
+
 // A Pair holds the halves of one series at a time, and reuses its memory. Call Reset, and Add for each half, before
 // any other method. It is not safe for concurrent use.
 type Pair struct {
 	report Report
 	halves []half
 	target Scrapes
+	// lead is as in lead.go. It keeps its memory for a series that has none.
+	lead    *Pair
+	hasLead bool
+	// isOfScrapes says that the halves have surely stamped the points, as they do a report's or a lead's.
+	isOfScrapes bool
 
 	// These are worked out when they are first needed. A healthy pair's windows need only surveyed and prepared.
 	order, spare []place
 	surveyed     survey
 	union        union
 	stamps       stamps
+	changes      []Sighting
 	prepared     bool
 	windows      windows
 }
@@ -85,10 +95,6 @@ type half struct {
 	// The current window has the measured points from lo up to hi. Those from knownFrom on may show its interval.
 	lo, hi    int
 	knownFrom int64
-	// storedFrom is knownFrom for the times of stored, which depend on no other half.
-	storedFrom int64
-	// isForRate says that the current window is a rate's.
-	isForRate bool
 }
 
 // Reset starts on the series with some labels.
@@ -96,7 +102,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.report = ReportOf(l)
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
-	p.target = Scrapes{}
+	p.target, p.hasLead, p.changes, p.isOfScrapes = Scrapes{}, false, nil, p.report != NoReport
 	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }
 

@@ -89,6 +89,19 @@ func (p *Pair) hasFailed(h *half, at int) bool {
 	return p.report >= SizeReport && valueAt(&h.stored, at) == 0
 }
 
+// hasFailedBetween reports whether any half has failed a scrape from one time until just before another.
+func (p *Pair) hasFailedBetween(from, until int64) bool {
+	for i := 0; i < len(p.halves) && !p.survey().isAllLive; i++ {
+		h := &p.halves[i]
+		for at := countBefore(h.stored.T, from); at < h.stored.Len() && h.stored.T[at] < until; at++ {
+			if p.hasFailed(h, at) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasFailedFrom is true if hasFailed is, for any stored point from one on.
 func (p *Pair) hasFailedFrom(h *half, from int) bool {
 	if h.learnedFailures != nil {

@@ -86,7 +86,7 @@ func (w *windows) outline() chunk.Points {
 // first step that needs a closer look. A healthy pair has few.
 func (p *Pair) skipPlain(s Steps, step int) int {
 	switch w := &p.windows; {
-	case len(w.chosen) == 0:
+	case len(w.present) == 0:
 		return p.skipEmpty(s, step)
 	case len(w.run) == 1 && w.run[0].Points == &w.all:
 		return p.skipStamped(s, step)
@@ -135,7 +135,7 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 	}
 	times, lo, hi := preferred.T, p.halves[0].lo, w.run[0].Hi
 	maxT, shortest := s.End+int64(step)*s.Step, w.shortest
-	if maxT-s.Range+1 < w.steadyFrom {
+	if maxT-s.Range+1-History*int64(oneIf(p.hasLead)) < w.steadyFrom {
 		return step
 	}
 	lo = seek(times, lo, maxT-s.Range+1)
@@ -213,6 +213,11 @@ func (p *Pair) Raw(ctx context.Context, minT, maxT int64, into *chunk.Points) er
 	for _, s := range chosen {
 		into.Add(s.Points, s.Lo, s.Hi)
 	}
+	return p.addMarkers(ctx, minT, maxT, into)
+}
+
+// addMarkers adds the stale markers that an instant selector sees between two times.
+func (p *Pair) addMarkers(ctx context.Context, minT, maxT int64, into *chunk.Points) error {
 	if !slices.ContainsFunc(p.halves, func(h half) bool { return h.measured.Len() < h.stored.Len() }) {
 		return nil
 	}

@@ -76,8 +76,7 @@ func (p *Pair) isStampedWindow(minT, maxT int64) bool {
 	if !p.hasTargetsStamps(minT, maxT) {
 		return false
 	}
-	hasReset := func(h *half) bool { return len(h.fallsIn(h.lo, h.hi)) > 0 }
-	if !w.function.ofCounter || p.evidenceBetween(minT, maxT).common > 0 || slices.ContainsFunc(w.present, hasReset) {
+	if !w.function.ofCounter || p.evidenceBetween(minT, maxT).common > 0 || w.hasReset() {
 		return true
 	}
 	all := p.allInWindow()

@@ -2,7 +2,6 @@ package pair
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -27,6 +26,9 @@ import (
 // slowestFollowed is the longest interval at which a change settles within the History that a step may look at.
 const slowestFollowed = History * 9 / 20
 
+// sureHistory is how far before its range a step can tell that a series begins. The first point that it reads may not be one's first.
+const sureHistory = History - slowestFollowed
+
 // A Sighting is a stored point of one of a target's series.
 type Sighting struct {
 	// Sender is what SetSender was told of the half.
@@ -47,23 +49,27 @@ type Scrapes struct {
 // SetSender names the half that was added last, in the same way for all series.
 func (p *Pair) SetSender(sender uint64) { p.halves[len(p.halves)-1].sender = sender }
 
-// sightings yields the stored points between two times, both included, but for the reports of failed scrapes.
-func (p *Pair) sightings(minT, maxT int64) iter.Seq[Sighting] {
-	return func(yield func(Sighting) bool) {
-		for rank := range p.halves {
-			h := &p.halves[rank]
-			for i := countBefore(h.stored.T, minT); i < h.stored.Len() && h.stored.T[i] <= maxT; i++ {
-				at := place{h.stored.T[i], int32(rank), int32(i)}
-				if outcome := p.outcome(at); outcome != failed && !yield(Sighting{h.sender, at.t, p.begins(at), outcome == ended}) {
-					return
-				}
+// Sender returns what SetSender was told of a half.
+func (p *Pair) Sender(rank int) uint64 { return p.halves[rank].sender }
+
+// Sightings returns what the series shows of its target's scrapes between two times, both included. That is its stored
+// points, but for the reports of failed scrapes. It does not say which begin the series.
+func (p *Pair) Sightings(minT, maxT int64) []Sighting {
+	seen, isAllLive := make([]Sighting, 0, p.Count(minT)), p.survey().isAllLive
+	for rank := range p.halves {
+		h := &p.halves[rank]
+		for i, until := countBefore(h.stored.T, minT), countUntil(h.stored.T, maxT); i < until; i++ {
+			outcome := live
+			if !isAllLive {
+				outcome = p.outcome(place{h.stored.T[i], int32(rank), int32(i)})
+			}
+			if outcome != failed {
+				seen = append(seen, Sighting{Sender: h.sender, T: h.stored.T[i], Ends: outcome == ended})
 			}
 		}
 	}
+	return seen
 }
-
-// Sightings returns what the series shows of its target's scrapes between two times, both included.
-func (p *Pair) Sightings(minT, maxT int64) []Sighting { return slices.Collect(p.sightings(minT, maxT)) }
 
 // begins reports whether a point is the first of the series in its half, or the first since that ended.
 func (p *Pair) begins(at place) bool {
@@ -81,10 +87,8 @@ func (p *Pair) Changes(minT int64) (times []int64) {
 	if p.report != NoReport || (s.shortest > slowestFollowed && s.shortest != unknown) {
 		return nil
 	}
-	// The first point of the history that has been read is not the series' first.
-	from := Before(minT, History-slowestFollowed)
-	beginsLater := func(h half) bool { return h.stored.Len() > 0 && h.stored.T[0] >= from }
-	if s.isAllLive && s.longest <= History && !slices.ContainsFunc(p.halves, beginsLater) {
+	from := Before(minT, sureHistory)
+	if s.isAllLive && s.longest <= History && !p.beginsFrom(from) {
 		return nil
 	}
 	for _, seen := range p.changesBetween(from, math.MaxInt64) {
@@ -93,15 +97,24 @@ func (p *Pair) Changes(minT int64) (times []int64) {
 	return times
 }
 
-// changesBetween returns those of Sightings that begin or end the series.
+// beginsFrom reports whether some half's first stored point is at some time or later.
+func (p *Pair) beginsFrom(t int64) bool {
+	return slices.ContainsFunc(p.halves, func(h half) bool { return h.stored.Len() > 0 && h.stored.T[0] >= t })
+}
+
+// changesBetween returns the points that begin or end the series.
 func (p *Pair) changesBetween(minT, maxT int64) (changes []Sighting) {
 	for rank := range p.halves {
 		h := &p.halves[rank]
 		from, wasLive := countBefore(h.stored.T, minT), false
 		for i, until := from, countUntil(h.stored.T, maxT); i < until; i++ {
 			at := place{h.stored.T[i], int32(rank), int32(i)}
-			outcome := p.outcome(at)
 			continues := wasLive && at.t-h.stored.T[i-1] <= History
+			// A number is neither a stale marker nor, unless it is 0, a failure.
+			if v := h.stored.V[i]; continues && !math.IsNaN(v) && len(h.stored.H) == 0 && h.learnedFailures == nil && (v != 0 || p.report == NoReport) {
+				continue
+			}
+			outcome := p.outcome(at)
 			if outcome == ended || (!continues && p.begins(at)) {
 				changes = append(changes, Sighting{h.sender, at.t, outcome == live, outcome == ended})
 			}
@@ -144,8 +157,8 @@ func (t *Scrapes) rankOf(sender uint64) (rank int, ok bool) {
 
 // ScrapesOf works out a target's scrapes from the Sightings of some of its series. It reorders them.
 func ScrapesOf(seen []Sighting) Scrapes {
-	t := Scrapes{scrapes: new(Pair)}
-	slices.SortFunc(seen, func(a, b Sighting) int { return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.T, b.T)) })
+	t := Scrapes{scrapes: &Pair{isOfScrapes: true}}
+	slices.SortFunc(seen, Sighting.compare)
 	var scrapes *chunk.Points
 	for i, s := range seen {
 		if i == 0 || s.Sender != seen[i-1].Sender {
@@ -178,8 +191,13 @@ func (t *Scrapes) follows(speaker, at place) bool {
 		return true
 	}
 	s := t.scrapeAt(at)
-	mayBeOverdue := at.t-speaker.t >= s.interval || s.interval > slowestFollowed
-	return mayBeOverdue || (at.half < speaker.half && t.wasRunning(s))
+	if s.interval > slowestFollowed {
+		return true
+	}
+	if at.half > speaker.half {
+		return !t.scrapes.isSameScrape(at, speaker) // The target's other series go by that too.
+	}
+	return at.t-speaker.t >= s.interval*5/4 || t.wasRunning(s) || !t.wasRunning(scrape{speaker, s.interval})
 }
 
 // A scrape is a successful one of a target, with the interval that its half had then.
@@ -225,6 +243,14 @@ func (t *Scrapes) lastSpoken(at place) place {
 	return t.spoken[sort.Search(len(t.spoken), func(i int) bool { return t.spoken[i].t > at.t })-1]
 }
 
+// nextSpoken returns the time of the first scrape that speaks after some time, if there is one.
+func (t *Scrapes) nextSpoken(after int64) int64 {
+	if next := sort.Search(len(t.spoken), func(i int) bool { return t.spoken[i].t > after }); next < len(t.spoken) {
+		return t.spoken[next].t
+	}
+	return math.MaxInt64
+}
+
 func (t *Scrapes) speaks(at place) bool { return t.lastSpoken(at) == at }
 
 // hasSettled reports whether a change that a half has reported at some time takes effect with one of its scrapes. The
@@ -246,9 +272,10 @@ func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 	if !ok || !p.target.waits(s) {
 		return marker.t, ok
 	}
-	overdueAt := marker.t + 2*s.interval + deliveryTime
+	// While no half speaks, as when the interval has just been made longer, no other series can take this one's place.
+	overdueAt := max(marker.t+2*s.interval+deliveryTime, min(p.target.nextSpoken(marker.t), marker.t+History))
 	times := p.target.scrapes.halves[s.half].stored.T
-	for s.at++; int(s.at) < len(times) && times[s.at] < overdueAt; s.at++ {
+	for s.at++; int(s.at) < len(times) && times[s.at] <= overdueAt; s.at++ {
 		if s.t = times[s.at]; p.target.hasSettled(s, marker.t) {
 			return s.t, true
 		}

@@ -27,6 +27,8 @@ type windows struct {
 	chosen     []Stretch
 	// movedEdge says that the first or the last point is one which no timeline would have there.
 	movedEdge bool
+	// paceAtEnd is 0 until isUsual needs it.
+	paceAtEnd int64
 
 	// gaps are those between the measured points of all halves.
 	gaps
@@ -77,6 +79,9 @@ type Function struct {
 	ofCounter bool
 }
 
+// IsOfSteps reports whether the function shows what has happened between points.
+func (f Function) IsOfSteps() bool { return f.ofSteps }
+
 // isRate says that the time between the points matters.
 func (f Function) isRate() bool { return f.byEdges || f.ofLastStep }
 
@@ -101,9 +106,15 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	w.function = f
 	w.function.ofCounter = f.ofCounter && p.report == NoReport
 	p.moveTo(minT, maxT)
-	if len(w.present) > 1 && (p.isStampedWindow(Before(minT, History), maxT) || (!f.ofCounter && p.isNew())) {
+	isLed := p.isLed()
+	if len(w.present) > 1 && p.mayHaveEveryTime(isLed) {
 		w.chosen = append(w.chosen, p.allInWindow())
 		return w.chosen, nil
+	}
+	if isLed && !f.ofSteps {
+		if followed, err := p.follow(ctx); followed || err != nil {
+			return w.chosen, err
+		}
 	}
 	if len(w.present) > 1 && !w.knowsHoles {
 		if err := p.findHoles(ctx); err != nil {
@@ -126,6 +137,18 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	return w.chosen, err
 }
 
+// mayHaveEveryTime reports whether each time in the current window may be a measurement of its own. If the halves are known
+// to have stamped the points, that takes times which they have in common, as when they federate one server.
+func (p *Pair) mayHaveEveryTime(isLed bool) bool {
+	w := &p.windows
+	isOfScrapes, since := p.isOfScrapes || isLed, Before(w.minT, History)
+	if p.isStampedWindow(since, w.maxT) && (!isOfScrapes || p.evidenceBetween(since, w.maxT).common > 0) {
+		return true
+	}
+	isKnown := p.isOfScrapes || (isLed && !w.function.ofSteps)
+	return !isKnown && !w.function.ofCounter && p.isNew()
+}
+
 // lastStepCameLate reports whether the step to the last of the chosen points begins at a late one.
 func (w *windows) lastStepCameLate() bool {
 	count := w.count()
@@ -139,7 +162,20 @@ func (p *Pair) choose(ctx context.Context) (isPreferreds bool, _ error) {
 	if start == nil || err != nil {
 		return true, err
 	}
-	preferred, movesEdges := w.present[0], f.ofSteps && len(w.present) > 1
+	preferred := w.present[0]
+	movesEdges := f.ofSteps && len(w.present) > 1
+	if movesEdges && p.hasNoTakeover() {
+		if movesEdges = false; preferred.hi-preferred.lo > 1 {
+			start, isWhole = preferred, true
+		}
+	}
+	if !isWhole {
+		h, err := p.findUnproven(ctx)
+		if err != nil {
+			return false, err
+		}
+		start, isWhole = cmp.Or(h, start), h != nil
+	}
 	isPreferreds = isWhole && start == preferred
 	var interval int64
 	if movesEdges {
@@ -193,7 +229,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	w := &p.windows
 	// Distances to the edges must not overflow.
 	w.minT, w.maxT = max(minT, math.MinInt64/4), min(maxT, math.MaxInt64/4)
-	w.present, w.chosen, w.movedEdge = w.present[:0], w.chosen[:0], false
+	w.present, w.chosen, w.movedEdge, w.paceAtEnd = w.present[:0], w.chosen[:0], false, 0
 	for i := range p.halves {
 		h := &p.halves[i]
 		h.lo, h.hi = seek(h.measured.T, h.lo, w.minT), seek(h.measured.T, h.hi, w.maxT+1)
@@ -203,8 +239,7 @@ func (p *Pair) moveTo(minT, maxT int64) {
 	}
 	knownFrom := p.knownFrom()
 	for i := range p.halves {
-		p.halves[i].knownFrom, p.halves[i].storedFrom = knownFrom, min(knownFrom, w.minT-History)
-		p.halves[i].isForRate = w.function.isRate()
+		p.halves[i].knownFrom = knownFrom
 	}
 }
 
@@ -213,7 +248,10 @@ func (p *Pair) moveTo(minT, maxT int64) {
 func (p *Pair) knownFrom() int64 {
 	minT := p.windows.minT
 	if p.report != NoReport {
-		return minT // Whether an earlier failure is excused depends on more history than has been read.
+		if p.hasFailedBetween(minT-History, minT) {
+			return minT // Whether that failure is excused depends on more history than has been read.
+		}
+		return minT - History
 	}
 	from := minT - LongHistory
 	for i := range p.halves {
@@ -285,9 +323,6 @@ func (w *windows) fallsShort(own, other ref, edge int64) bool {
 		return false
 	}
 	interval := min(own.spacing(), other.spacing())
-	if other.hasNear(own, 1) { // The target may have stamped both, and then keeps no rhythm but by chance.
-		interval = min(own.gapsNear().shortest, other.gapsNear().shortest)
-	}
 	isOverdue := far >= interval && near < interval
 	// Halves that scrape at the same moments differ by an interval only to within their jitter.
 	mayBeJitter := far-near >= lessJitter(interval) && !other.hasNear(own, interval/2) && !other.scrapesApart(own, interval)

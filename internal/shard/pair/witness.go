@@ -33,6 +33,16 @@ func (p *Pair) AsWitness(l model.Labels, minT, maxT int64) Witness {
 	return Witness{p.Sightings(minT, maxT), l, p.report == UpReport, p.changesBetween(minT, maxT)}
 }
 
+// Between returns what the witness has seen between two times, both included.
+func (w Witness) Between(minT, maxT int64) Witness {
+	isOutside := func(s Sighting) bool { return s.T < minT || s.T > maxT }
+	w.Seen, w.changes = slices.DeleteFunc(slices.Clone(w.Seen), isOutside), slices.DeleteFunc(slices.Clone(w.changes), isOutside)
+	return w
+}
+
+// IsUp reports whether the witness is an UpMetric.
+func (w Witness) IsUp() bool { return w.isUp }
+
 // IsAlone reports whether the series and some witnesses are all of one sender, which then always speaks.
 func (p *Pair) IsAlone(all []Witness) bool {
 	return len(p.halves) == 1 && !slices.ContainsFunc(all, func(w Witness) bool {

@@ -1,0 +1,45 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// errLateHalf has a read start again, without what the late halves of pairs have sent beyond the watermark.
+var errLateHalf = errors.New("a half of a pair is late")
+
+// noteLateHalves fails if the replies name a late half that the read has not passed over.
+func (r *read) noteLateHalves(replies []*scan.Reply) (err error) {
+	for _, reply := range replies {
+		for _, rank := range reply.Work.LateHalves {
+			if !slices.Contains(r.lateHalves, rank) {
+				r.lateHalves, err = append(slices.Clip(r.lateHalves), rank), errLateHalf
+			}
+		}
+	}
+	return err
+}
+
+// fetchWitnesses is scan.Config.Fetch. Its read is part of a query that has been admitted, so it waits in no queue.
+func (e *Engine) fetchWitnesses(
+	ctx context.Context, t *tenant.Tenant, q *scan.Request, lease *budget.Lease, partitions []model.Partition,
+) (results [][]byte, complete bool, err error) {
+	r := &read{
+		Engine: e, id: t.ID, tenant: t, options: Options{Background: q.Background}, began: e.cfg.Clock.Mono(), lease: lease,
+		retention: q.Retention, sureTime: q.SureTime, maxSeries: q.MaxSeries, coverage: Coverage{Complete: true},
+	}
+	if r.readIndexes, err = e.prober.Probe(ctx, partitions); err != nil {
+		return nil, false, err
+	}
+	replies, err := r.gatherAdmitted(ctx, q.Tasks, partitions, func() {})
+	for _, reply := range replies {
+		results = append(results, reply.Results...)
+	}
+	return results, r.coverage.Complete, err
+}

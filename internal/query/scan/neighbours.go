@@ -1,0 +1,146 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/pair"
+)
+
+// A target's series are spread over two partitions, or more if they differ in a label such as pod, and a node may hold only one.
+// A series that finds too few witnesses here is put off. One request then fetches those of all such series.
+
+const (
+	// mostDistance is how far from a series' partition, in the tenant's order, its witnesses are sought. That takes in all of
+	// a tenant of the default size, and keeps the nodes of a large one from each calling every other.
+	mostDistance = 4
+	// mostOfASmallTarget bounds the series that are fetched for each target that has no up.
+	mostOfASmallTarget = 256
+)
+
+var (
+	errPutOff      = errors.New("the series needs witnesses from other nodes")
+	errNoWitnesses = errors.New("the partitions that have the other series of a pair's targets cannot be read")
+)
+
+// neighbours is the shard.Neighbours of one task.
+type neighbours struct {
+	x    *execution
+	task *Task
+
+	once sync.Once
+	here []model.Partition
+
+	// fetched changes only between two passes over the series. It has what was fetched for each search's target.
+	fetched map[shard.WitnessSearch][]pair.Witness
+
+	mu sync.Mutex
+	// These are what the series that are put off need. near has the partitions to ask for each partition of theirs.
+	putOff   []int
+	searches map[shard.WitnessSearch]bool
+	near     map[model.Partition][]model.Partition
+}
+
+// Here implements shard.Neighbours. A rule takes no replica that it has not waited for, unless that is as complete as those are.
+func (n *neighbours) Here() []model.Partition {
+	n.once.Do(func() {
+		x := n.x
+		n.here = slices.Clone(x.partitions)
+		for _, p := range x.layout.Partitions() {
+			r, ok := x.cfg.Replica(p)
+			if ok && !slices.Contains(x.partitions, p) && (!x.Background || r.Mark(x.tenant) >= min(n.task.MaxT, x.watermark)) {
+				n.here = append(n.here, p)
+			}
+		}
+	})
+	return n.here
+}
+
+// Elsewhere implements shard.Neighbours.
+func (n *neighbours) Elsewhere(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
+	if all, ok := n.fetched[search]; ok {
+		for _, w := range all {
+			found = append(found, w.Between(search.MinT, search.MaxT))
+		}
+		return found, nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.near == nil {
+		n.near, n.searches = map[model.Partition][]model.Partition{}, map[shard.WitnessSearch]bool{}
+	}
+	if _, ok := n.near[p]; !ok {
+		n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
+	}
+	if len(n.near[p]) == 0 {
+		return nil, nil
+	}
+	n.searches[search] = true
+	return nil, errPutOff
+}
+
+func (n *neighbours) putOffSeries(i int) error {
+	const bytesPerSeries = 128
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.putOff = append(n.putOff, i)
+	return n.x.Grow(bytesPerSeries)
+}
+
+// fetch fetches what the series that were put off have asked for, and returns those series.
+func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
+	partitions := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(n.near))...))))
+	if n.fetched == nil {
+		n.fetched = map[shard.WitnessSearch][]pair.Witness{}
+	}
+	for _, onlyUp := range []bool{true, false} {
+		searches := slices.DeleteFunc(slices.Collect(maps.Keys(n.searches)), func(s shard.WitnessSearch) bool { return s.OnlyUp != onlyUp })
+		if len(searches) == 0 {
+			continue
+		}
+		byTarget, err := n.fetchWitnesses(ctx, partitions, searches, onlyUp)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range searches {
+			n.fetched[s] = byTarget[s.Target]
+		}
+	}
+	series, n.putOff, n.near = n.putOff, nil, nil
+	slices.Sort(series)
+	return series, nil
+}
+
+// fetchWitnesses fails a rule's request if it cannot have them all, so that another node is asked. A partition that is
+// missing here is nearly always so for the coordinator too, which then marks the answer.
+func (n *neighbours) fetchWitnesses(
+	ctx context.Context, partitions []model.Partition, searches []shard.WitnessSearch, onlyUp bool,
+) (byTarget map[pair.Target][]pair.Witness, _ error) {
+	x := n.x
+	task := witnessTask(n.task, x.ReplicaLabel, searches, onlyUp)
+	task.MinT = pair.Before(task.MinT, pair.History) // That shows whether a witness begins.
+	q := &Request{Tenant: x.Tenant, Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{task}}
+	if !onlyUp {
+		q.MaxSeries = int64(mostOfASmallTarget * len(searches))
+	}
+	err := OffCore(ctx, func(ctx context.Context) error {
+		results, complete, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
+		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
+			return nil // The targets are not small, and their series go by the witnesses here.
+		}
+		if err == nil && !complete && x.Background {
+			err = errNoWitnesses
+		}
+		if err == nil {
+			byTarget, err = x.decodeWitnesses(ctx, results)
+		}
+		return err
+	})
+	return byTarget, err
+}
