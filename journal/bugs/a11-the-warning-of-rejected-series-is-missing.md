@@ -34,4 +34,6 @@ A backup has the rejections in its catalog, but a restore works through the API,
 
 ## What fixed it
 
-[A recovery is a state with an end](../open-recoveries.md). A catalog that has gone back marks the answers of every tenant, since nothing can say what it has forgotten. `TestARecoveredCatalogThatMissedARejectionMarksItsAnswers` plays it.
+`recover` takes the rejections of the bucket's catalog, as it does its revocations. `TestARecoveredCatalogTakesTheRejectionsOfTheBuckets` demands the warning after the loss is accepted, as the marked test did.
+
+Without a bucket there are two histories with the same disks: the lost nodes rejected a series, and they did not. So every tenant's answers are marked while [the recovery is open](../open-recoveries.md), and a restore of a backup brings its rejections. To accept the loss is to accept that of the warning too. `TestARecoveredCatalogThatMissedARejectionMarksItsAnswers` demands the mark, which release 0.4.0 gave too in that history.

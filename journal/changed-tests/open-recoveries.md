@@ -13,7 +13,7 @@
 | `TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside` | It deleted before the restore | It demands 409 there, deletes after the acceptance, and restores twice more |
 | `TestAResetBringsBackNoDeletedRecords`, `TestADeletionThatFailsInAnOutageMakesNoGroupSkipIt` | They waited for the rules, and then accepted the loss | The other way round |
 | The marked tests of T1303 and A53 | A moved node had to write no head, and to delete unasked | `TestANodeAtANewPlaceTakesNoDeletionUntilTheMarkerIsRemoved` |
-| The marked test of A11 | A forgotten rejection had to be warned of, which nothing can know | It demands the recovery's mark |
+| The marked test of A11 | A forgotten rejection had to be warned of without a bucket, where nothing can know of it | It demands the recovery's mark. A second test demands the warning as before, with a bucket |
 | The tests of the restore's mending: all of `restore_proof_slow_test.go` and `replay/proof_test.go`, those in `restore_records_slow_test.go`, `TestARestoreFromTheBucketThatIsKilledAfterItsOwnDeletionIsRunAgain` and `TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted` | They checked what a restore deleted, and what it named | A restore deletes nothing. Four tests in `restore_records_slow_test.go` compare the same six metrics with their expressions, after an edit, an edit in the lost time, a deletion and a reset |
 | `TestTheHeadKeepsEverySealedPointThroughAnyHistory` | | It shares its code with the new oracle. It no longer looks for the blocks of a list without tenants, and it reads the bucket after every conditional write |
 

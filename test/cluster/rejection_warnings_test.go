@@ -90,7 +90,24 @@ func TestARestoredTenantStillWarnsOfItsRejectedSeries(t *testing.T) {
 // The survivor was down as the series was rejected.
 func TestARecoveredCatalogThatMissedARejectionMarksItsAnswers(t *testing.T) {
 	t.Parallel()
-	c := start(t, 3)
+	missARejection(t, start(t, 3), func() {})
+}
+
+func TestARecoveredCatalogTakesTheRejectionsOfTheBuckets(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	survivor := missARejection(t, start(t, 3, "--bucket", "file://"+root), func() { awaitObject(t, root+"/catalogs/*", `"rejections"`) })
+	acceptLoss(t, []*localcluster.Node{survivor})
+	var body string
+	eventually(t, func(collect *assert.CollectT) {
+		body = team{t, survivor.URL, "a"}.call("GET", "/api/v1/query?query=orders_total[1h]", "").body
+		require.Contains(collect, body, `"complete":true`)
+	})
+	require.Contains(t, body, "rejected:", "the warning is lost")
+}
+
+// missARejection recovers a cluster from a node that was down while a series was rejected, and requires the mark of that recovery.
+func missARejection(t *testing.T, c *localcluster.Cluster, beforeTheLoss func()) *localcluster.Node {
 	well, survivor := c.Nodes[0], c.Nodes[2]
 	if savedCatalog(t, survivor).Placements[catalog.Group].Voters[0].String() == survivor.ID() {
 		well, survivor = survivor, well
@@ -103,7 +120,9 @@ func TestARecoveredCatalogThatMissedARejectionMarksItsAnswers(t *testing.T) {
 		require.Equal(collect, http.StatusOK, call("PUT", well.URL+"/admin/tenants/a", `{}`).status)
 	})
 	rejectAnOrder(t, team{t, well.URL, "a"})
+	beforeTheLoss()
 	c.Kill()
 	recoverAndStart(t, without(c.Nodes, survivor), []*localcluster.Node{survivor})
 	requireMarked(t, survivor, "a", "orders_total[1h]")
+	return survivor
 }

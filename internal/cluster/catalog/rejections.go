@@ -28,6 +28,23 @@ func (s *state) noteRejection(c NoteRejection) error {
 	return s.setTenant(c.Tenant, record)
 }
 
+// WithRejections returns the catalog with the rejections that a later copy of it has for the same tenants.
+func (s Snapshot) WithRejections(later map[string]TenantRecord) Snapshot {
+	s = s.clone()
+	for id, record := range s.Tenants {
+		if later[id].Generation != record.Generation {
+			continue
+		}
+		for _, r := range later[id].Rejections {
+			if !record.Rejections.Cover(r) {
+				record.Rejections = record.Rejections.With(r)
+			}
+		}
+		s.Tenants[id] = record
+	}
+	return s
+}
+
 func rejectionBytes(all tenant.Rejections) (bytes int) {
 	const withoutNames = 96
 	for _, r := range all {

@@ -18,7 +18,7 @@ import (
 // The blocks that a recovery takes from the bucket may have been filled by layouts that no survivor knows. So it takes
 // those from the bucket too: from the catalog there, and from the heads, which can be some seconds newer.
 
-// readLayouts fills s.missedLayouts and s.revokedInBucket.
+// readLayouts fills s.missedLayouts and s.laterCatalog.
 func (s *survivor) readLayouts(heads map[multiraft.Group]*shard.SavedList) error {
 	saved, err := s.catalogInBucket()
 	if err != nil {
@@ -27,7 +27,7 @@ func (s *survivor) readLayouts(heads map[multiraft.Group]*shard.SavedList) error
 	s.missedLayouts = map[string]catalog.TenantRecord{}
 	if saved.Version > max(s.saved.Version, s.logged.Version) {
 		maps.Copy(s.missedLayouts, saved.Tenants)
-		s.revokedInBucket = saved.Revoked
+		s.laterCatalog = saved
 	}
 	for _, g := range slices.Sorted(maps.Keys(heads)) {
 		for id, recorded := range heads[g].Spans {

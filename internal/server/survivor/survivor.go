@@ -80,8 +80,8 @@ type survivor struct {
 	blocks    map[multiraft.Group]*block.List
 	histories map[multiraft.Group]multiraft.History
 	epochs    map[multiraft.Group]shard.Epochs
-	// revokedInBucket has the revoked tokens of the bucket's catalog, if that is the newer.
-	revokedInBucket []string
+	// laterCatalog is the bucket's, if that is the newer, and is otherwise empty.
+	laterCatalog catalog.Snapshot
 	// missedLayouts has the tenants for which the bucket knows spans that this node does not.
 	missedLayouts map[string]catalog.TenantRecord
 }
@@ -321,7 +321,8 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan, at time
 	if err != nil {
 		return nil, err
 	}
-	restarted := from.WithLayouts(s.missedLayouts).WithRevocations(s.revokedInBucket).WithRecovery(at.UnixMilli()).Restarted(s.report.Node)
+	from = from.WithLayouts(s.missedLayouts).WithRevocations(s.laterCatalog.Revoked).WithRejections(s.laterCatalog.Tenants)
+	restarted := from.WithRecovery(at.UnixMilli()).Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {
 		return nil, err
 	}
