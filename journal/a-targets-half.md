@@ -76,7 +76,7 @@ Rates do not follow the lead. They are most of all queries, and each series' rat
 
 ### A node without `up`
 
-A series that finds no `up` and under 16 other witnesses on its node is put off. After the first pass, one request fetches the `up` of all such targets from the partitions within four places in the tenant's order. A target that has none and is small is then fetched whole. The request is of a kind that every release serves. A rule also no longer takes witnesses from a replica that is behind.
+A series that finds no `up` and under 16 other witnesses on its node is put off. After the first pass, one request fetches the `up` of all such targets from the partitions within four places in the tenant's order. A target that has none and is small is then fetched whole. The request is of a kind that every release serves, and the coordinator makes the same ones near a resharding. A node also no longer takes witnesses from a replica that is behind.
 
 Letting the coordinator fetch them would have run each such query twice. Asking all partitions would have each node of a large tenant call every other.
 
@@ -84,7 +84,7 @@ Letting the coordinator fetch them would have run each such query twice. Asking 
 
 The nodes already compare each half with the outlook in an early pass. They now name a half that is late where a less preferred one has come further. The coordinator asks again, and every series drops what that half has sent beyond the watermark. It is a takeover at the watermark, for all series at once, and it needs no `up`.
 
-No page waits while one half is whole. If both are late, for different series, those that lack the other half's points wait. So does a pair whose other half has died in the five minutes before the watermark, while its namesake in another pair is late. An early pass that meets a late half costs twice as much, within the share that early passes have.
+No page waits while one half is whole. If both are late, for different series, those that lack the other half's points wait. So does a pair whose other half has died in the five minutes before the watermark, while its namesake in another pair is late. And so does an `up` that the other half reports as 0. An early pass that meets a late half costs twice as much, within the share that early passes have.
 
 ### Exports
 
@@ -100,4 +100,4 @@ A series that neither begins nor ends reads nothing more than before. Other seri
 - A preferred half that returns may have forgotten its series, so for two scrapes a change of label goes by the other half, while steady series show its own values. Only one side of the change is shown. The oracle allows for that, and for one unnoticed scrape at a window's start beside a half with 2 s of jitter.
 - A series without an `up` chooses its windows by itself. Reading 16 other witnesses over a whole graph would cost too much.
 - If one sender has written all that a node selects, only series under five minutes old read `up`, so that a server without a partner pays little. A series that only the other half has can then have one more point at either end than it has beside its target's other series.
-- If a node cannot reach the partition with `up` though the coordinator can, a graph's series choose by themselves, and the answer is not marked. A rule's request fails over.
+- If `up` cannot be read though the selected series can, as when only its block is lost, those series choose by themselves, and the answer is not marked. We first failed a rule's request for that, which would have stopped the rule for points that it does not ask for.

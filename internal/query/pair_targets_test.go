@@ -175,6 +175,10 @@ func requireOneRoleEachOnSixNodes(t *testing.T, targets int, steady []string) {
 			p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 200), 0, neverFails)...)
 		}
 		p.requireOneRoleEach(targets, 50, 200, 1)
+		for _, fault := range []querytest.Fault{querytest.Killed, querytest.Paused} {
+			w.Nodes[1].Set(fault)
+			p.requireOneRoleEach(targets, 50, 200, 1)
+		}
 	})
 }
 
@@ -243,14 +247,16 @@ func TestAChangingTargetsGraphIsItsSteps(t *testing.T) {
 
 func TestAPairShowsOneSeriesWhileALabelChangesNearAResharding(t *testing.T) {
 	const targets = 100
-	p := newPairedNode(t)
-	p.Reshard("t", tenant.Span{From: afterEpoch(200), ShardSize: 16})
-	for i := range targets {
-		target := changingTarget{instance: fmt.Sprintf("[::%d]:80", i), steady: []string{"up"}, roleAt: changingAt(150+float64(i), 160+7*float64(i))}
-		p.Write("t", target.scrapedBy("a", scrapeTimes(15, 0, 1000), 0, neverFails)...)
-		p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 1000), 0, neverFails)...)
+	for _, steady := range [][]string{{"up"}, {"load"}} {
+		p := newPairedNode(t)
+		p.Reshard("t", tenant.Span{From: afterEpoch(200), ShardSize: 16})
+		for i := range targets {
+			target := changingTarget{instance: fmt.Sprintf("[::%d]:80", i), steady: steady, roleAt: changingAt(150+float64(i), 160+7*float64(i))}
+			p.Write("t", target.scrapedBy("a", scrapeTimes(15, 0, 1000), 0, neverFails)...)
+			p.Write("t", target.scrapedBy("b", scrapeTimes(15, 7, 1000), 0, neverFails)...)
+		}
+		p.requireOneRoleEach(targets, 100, 990, 1)
 	}
-	p.requireOneRoleEach(targets, 100, 990, 1)
 }
 
 // Each of the six nodes holds half of the partitions, so some have a target's old or new series and no other.

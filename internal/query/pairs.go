@@ -29,17 +29,17 @@ func (r *read) noteLateHalves(replies []*scan.Reply) (err error) {
 // fetchWitnesses is scan.Config.Fetch. Its read is part of a query that has been admitted, so it waits in no queue.
 func (e *Engine) fetchWitnesses(
 	ctx context.Context, t *tenant.Tenant, q *scan.Request, lease *budget.Lease, partitions []model.Partition,
-) (results [][]byte, complete bool, err error) {
+) (results [][]byte, err error) {
 	r := &read{
 		Engine: e, id: t.ID, tenant: t, options: Options{Background: q.Background}, began: e.cfg.Clock.Mono(), lease: lease,
-		retention: q.Retention, sureTime: q.SureTime, maxSeries: q.MaxSeries, coverage: Coverage{Complete: true},
+		retention: q.Retention, sureTime: q.SureTime, maxSeries: q.MaxSeries,
 	}
 	if r.readIndexes, err = e.prober.Probe(ctx, partitions); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	replies, err := r.gatherAdmitted(ctx, q.Tasks, partitions, func() {})
 	for _, reply := range replies {
 		results = append(results, reply.Results...)
 	}
-	return results, r.coverage.Complete, err
+	return results, err
 }

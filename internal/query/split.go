@@ -185,7 +185,7 @@ func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(t
 	results := make([][]byte, len(tasks))
 	for n := 0; n < len(tasks) && err == nil; n++ {
 		if fetched[n].Kind == scan.Halves {
-			chosen, err := r.chooseHalves(ctx, &tasks[n], points[n])
+			chosen, err := r.server.ChooseHalves(ctx, r.tenant, r.request(nil), r.lease, &tasks[n], points[n])
 			if err != nil {
 				return nil, err
 			}
@@ -194,20 +194,4 @@ func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(t
 		results[n], err = reduce(n, points[n])
 	}
 	return results, err
-}
-
-// chooseHalves makes a task's result out of the results of its AsHalves, and first fetches the witnesses that those need.
-func (r *read) chooseHalves(ctx context.Context, t *scan.Task, halves [][]byte) ([]byte, error) {
-	task, err := r.server.WitnessTask(ctx, r.request(nil), r.lease, t, halves)
-	witnesses := make([][][]byte, 1)
-	if task != nil {
-		own := r.slice
-		r.slice = &scan.Slice{} // A target's series lie in any slice.
-		witnesses, err = r.scan(ctx, []scan.Task{*task})
-		r.slice = own
-	}
-	if err != nil {
-		return nil, err
-	}
-	return r.server.ChooseHalves(ctx, r.request(nil), r.lease, t, halves, witnesses[0])
 }

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
+When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target of over 256 series whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
 
 ## The cause
 
@@ -40,7 +40,11 @@ An outside test of the fixes to pairs and SDK gaps read the histories. They hold
 
 ## What has been fixed
 
-A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-without-up), or the whole of a small target that has none. `TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` shows that. A longer history for slow targets has not been tried, nor has another way to match points with their scrapes.
+A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-without-up), or the whole of a small target that has none. `TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` shows that. So does the coordinator near a resharding.
+
+A label that changes in two scrapes running at a takeover has no fix yet. The owed series and the one that replaces it cannot both be shown for an interval unless the second begins late, and it cannot know of the first from `up`. Delaying every change of the takeover's scrape only moves the fault one scrape on. Not showing the owed series brings back T824. These are by reasoning.
+
+A longer history for slow targets has not been tried, nor has another way to match points with their scrapes.
 
 ## The test
 

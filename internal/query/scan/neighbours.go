@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/pair"
@@ -16,18 +15,11 @@ import (
 // A target's series are spread over two partitions, or more if they differ in a label such as pod, and a node may hold only one.
 // A series that finds too few witnesses here is put off. One request then fetches those of all such series.
 
-const (
-	// mostDistance is how far from a series' partition, in the tenant's order, its witnesses are sought. That takes in all of
-	// a tenant of the default size, and keeps the nodes of a large one from each calling every other.
-	mostDistance = 4
-	// mostOfASmallTarget bounds the series that are fetched for each target that has no up.
-	mostOfASmallTarget = 256
-)
+// mostDistance is how far from a series' partition, in the tenant's order, its witnesses are sought. That takes in all of
+// a tenant of the default size, and keeps the nodes of a large one from each calling every other.
+const mostDistance = 4
 
-var (
-	errPutOff      = errors.New("the series needs witnesses from other nodes")
-	errNoWitnesses = errors.New("the partitions that have the other series of a pair's targets cannot be read")
-)
+var errPutOff = errors.New("the series needs witnesses from other nodes")
 
 // neighbours is the shard.Neighbours of one task.
 type neighbours struct {
@@ -47,14 +39,14 @@ type neighbours struct {
 	near     map[model.Partition][]model.Partition
 }
 
-// Here implements shard.Neighbours. A rule takes no replica that it has not waited for, unless that is as complete as those are.
+// Here implements shard.Neighbours. It takes a replica that the request has not waited for only if that is as complete.
 func (n *neighbours) Here() []model.Partition {
 	n.once.Do(func() {
 		x := n.x
 		n.here = slices.Clone(x.partitions)
 		for _, p := range x.layout.Partitions() {
 			r, ok := x.cfg.Replica(p)
-			if ok && !slices.Contains(x.partitions, p) && (!x.Background || r.Mark(x.tenant) >= min(n.task.MaxT, x.watermark)) {
+			if ok && !slices.Contains(x.partitions, p) && r.Mark(x.tenant) >= min(n.task.MaxT, x.watermark) {
 				n.here = append(n.here, p)
 			}
 		}
@@ -104,7 +96,11 @@ func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
 		if len(searches) == 0 {
 			continue
 		}
-		byTarget, err := n.fetchWitnesses(ctx, partitions, searches, onlyUp)
+		var byTarget map[pair.Target][]pair.Witness
+		err := OffCore(ctx, func(ctx context.Context) (err error) {
+			byTarget, err = n.x.fetchWitnesses(ctx, n.task, partitions, searches, onlyUp)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -115,32 +111,4 @@ func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
 	series, n.putOff, n.near = n.putOff, nil, nil
 	slices.Sort(series)
 	return series, nil
-}
-
-// fetchWitnesses fails a rule's request if it cannot have them all, so that another node is asked. A partition that is
-// missing here is nearly always so for the coordinator too, which then marks the answer.
-func (n *neighbours) fetchWitnesses(
-	ctx context.Context, partitions []model.Partition, searches []shard.WitnessSearch, onlyUp bool,
-) (byTarget map[pair.Target][]pair.Witness, _ error) {
-	x := n.x
-	task := witnessTask(n.task, x.ReplicaLabel, searches, onlyUp)
-	task.MinT = pair.Before(task.MinT, pair.History) // That shows whether a witness begins.
-	q := &Request{Tenant: x.Tenant, Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{task}}
-	if !onlyUp {
-		q.MaxSeries = int64(mostOfASmallTarget * len(searches))
-	}
-	err := OffCore(ctx, func(ctx context.Context) error {
-		results, complete, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
-		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
-			return nil // The targets are not small, and their series go by the witnesses here.
-		}
-		if err == nil && !complete && x.Background {
-			err = errNoWitnesses
-		}
-		if err == nil {
-			byTarget, err = x.decodeWitnesses(ctx, results)
-		}
-		return err
-	})
-	return byTarget, err
 }

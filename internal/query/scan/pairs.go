@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/pair"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // appendPair adds to a batch what a task wants of a pair.
@@ -105,13 +106,11 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 
 // ChooseHalves makes the result of a task that ReadsPoints out of the results of its AsHalves. No node can do that near
 // a resharding, since each partition has only one side of it, and would take it for the end of both halves.
-// The witnesses are the results of its WitnessTask, if it has one.
-func (s *Server) ChooseHalves(
-	ctx context.Context, q Request, lease *budget.Lease, t *Task, halves, witnesses [][]byte,
-) (batch []byte, _ error) {
+func (s *Server) ChooseHalves(ctx context.Context, of *tenant.Tenant, q Request, lease *budget.Lease, t *Task, halves [][]byte) (batch []byte, _ error) {
+	q.tenant = of
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
-	byTarget, err := x.decodeWitnesses(ctx, witnesses)
+	byTarget, err := x.witnessesOfFetched(ctx, t, halves)
 	if err != nil {
 		return nil, err
 	}

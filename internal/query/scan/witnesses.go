@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"regexp"
@@ -17,16 +18,40 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
-// Near a resharding the coordinator chooses between halves, and has no shard in which to look for a target's witnesses.
-// So it fetches the up of each target that has a series which begins or ends.
+// mostOfASmallTarget bounds the series that are fetched for each target that has no up.
+const mostOfASmallTarget = 256
 
-// WitnessTask returns the task that fetches those, given the results of a task's AsHalves. It is nil if none are needed.
-func (s *Server) WitnessTask(ctx context.Context, q Request, lease *budget.Lease, t *Task, halves [][]byte) (*Task, error) {
-	if !t.takesInstants() && !(t.Kind == Windows && q.FollowsTargets) {
+// fetchWitnesses fetches from some partitions what some searches for a task's series ask for. The query does not ask for those
+// series, so it does not fail if they cannot be read. If a partition is down, the query lacks it too, and says so.
+func (x *execution) fetchWitnesses(
+	ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch, onlyUp bool,
+) (map[pair.Target][]pair.Witness, error) {
+	if len(searches) == 0 {
+		return map[pair.Target][]pair.Witness{}, nil
+	}
+	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{witnessTask(t, x.ReplicaLabel, searches, onlyUp)}}
+	if !onlyUp {
+		targets := map[pair.Target]bool{}
+		for _, s := range searches {
+			targets[s.Target] = true
+		}
+		q.MaxSeries = int64(mostOfASmallTarget * len(targets))
+	}
+	results, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
+	if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
+		results = nil // The targets are not small.
+	} else if err != nil {
+		return nil, err
+	}
+	return x.decodeWitnesses(ctx, results)
+}
+
+// witnessesOfFetched returns the witnesses that the results of a task's AsHalves need. Near a resharding the coordinator
+// chooses between halves, and has no shard in which to look for them.
+func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]byte) (map[pair.Target][]pair.Witness, error) {
+	if !t.takesInstants() && !(t.Kind == Windows && x.FollowsTargets) {
 		return nil, nil
 	}
-	ctx, x := s.begin(ctx, &q, nil, lease)
-	defer x.end()
 	var searches []shard.WitnessSearch
 	err := x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
 		switch target := pair.TargetOf(l); {
@@ -40,10 +65,19 @@ func (s *Server) WitnessTask(ctx context.Context, q Request, lease *budget.Lease
 		}
 		return nil
 	})
-	if err != nil || len(searches) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return new(witnessTask(t, q.ReplicaLabel, searches, true)), nil
+	found, err := x.fetchWitnesses(ctx, t, x.tenant.Layout.Partitions(), searches, true)
+	if err != nil || t.Kind == Windows {
+		return found, err
+	}
+	searches = slices.DeleteFunc(searches, func(s shard.WitnessSearch) bool { return found[s.Target] != nil })
+	withoutUp, err := x.fetchWitnesses(ctx, t, x.tenant.Layout.Partitions(), searches, false)
+	for _, s := range searches {
+		found[s.Target] = withoutUp[s.Target]
+	}
+	return found, err
 }
 
 // witnessTask returns a task that fetches at least what some searches for a task's series ask for.
@@ -52,7 +86,8 @@ func witnessTask(t *Task, replicaLabel string, searches []shard.WitnessSearch, o
 	jobs, instances := map[string]bool{}, map[string]bool{}
 	for _, s := range searches {
 		jobs[s.Job], instances[s.Instance] = true, true
-		task.MinT, task.MaxT = min(task.MinT, s.MinT), max(task.MaxT, s.MaxT)
+		// The history shows whether a witness begins.
+		task.MinT, task.MaxT = min(task.MinT, pair.Before(s.MinT, pair.History)), max(task.MaxT, s.MaxT)
 	}
 	task.Matchers = slices.DeleteFunc(slices.Clone(t.Matchers), func(m *labels.Matcher) bool { return m.Name != replicaLabel })
 	task.Matchers = append(task.Matchers, anyOf(pair.JobLabel, jobs), anyOf(pair.InstanceLabel, instances))
@@ -100,7 +135,7 @@ func (x *execution) eachFetched(
 	})
 }
 
-// decodeWitnesses returns the results of a WitnessTask by their targets.
+// decodeWitnesses returns the results of a witnessTask by their targets.
 func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte) (map[pair.Target][]pair.Witness, error) {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
 	found := map[pair.Target][]pair.Witness{}
