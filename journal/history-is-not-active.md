@@ -39,5 +39,8 @@ One run each, on a machine that many other tests shared:
 | Restore | Before | Now |
 |---|---|---|
 | 1.5 million series into 256 MiB | 774,000 after 25 minutes | All in 32 s |
+| 4 million series into 128 MiB, which is ten times its room, with a live sender of new series | Not run | All in about 6 minutes, and under 5% of the live writes got 503 ([U200](bugs/u200-a-very-large-restore-refuses-some-live-writes.md)) |
+
+The larger restore first had 3.2 million series in after 9 minutes, and had all but stopped. A request's series were of all days, so each was compared with all that had been restored: 87% of the node's time. A restore now sends series in the order of their first days, which by itself let it end.
 
 `TestOnlyWhatOldBackfillAloneHasWrittenIsHistory` compares a shard with a map over 50 random histories. `TestARestoreOfMoreSeriesThanFitIntoMemoryRefusesNoLiveSender` has real processes.

@@ -311,7 +311,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 }
 
 func (r *bucketRestore) replayList(ctx context.Context, p model.Partition, list shard.SavedList, all []shard.SavedList, isNewest bool) error {
-	owners := r.owners(list, isNewest, p)
+	owners := r.dueOf(r.owners(list, isNewest, p))
 	if len(owners) == 0 {
 		return nil
 	}
@@ -320,6 +320,7 @@ func (r *bucketRestore) replayList(ctx context.Context, p model.Partition, list 
 		return r.goOn(err, "the points in partition %d", p)
 	}
 	err = r.replayReplica(ctx, replica, owners, time.UnixMilli(list.Clock))
+	owners = r.dueOf(owners)
 	r.note(func() {
 		for _, t := range owners {
 			r.loaded[loadedList{p, list.Name, t.ID}] = true

@@ -69,7 +69,11 @@ func (m *Manifest) takeSilences(ctx context.Context, from client.Cluster) error 
 
 // addSilences notes more silences for restorePager. Several partitions may call it at once.
 func (r *restore) addSilences(id string, silences []Silence) {
-	r.note(func() { r.Silences[id] = append(r.Silences[id], silences...) })
+	r.note(func() {
+		// A tenant that is put off gets its documents again.
+		fresh := slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool { return slices.ContainsFunc(r.Silences[id], s.equals) })
+		r.Silences[id] = append(r.Silences[id], fresh...)
+	})
 }
 
 // restorePager gives a tenant its routes and receivers, and those of its silences that it lacks.

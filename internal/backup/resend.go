@@ -21,7 +21,7 @@ import (
 // requestBytes is the size at which a request is sent, before compression.
 const requestBytes = 2 << 20
 
-// memoryPatience is well over the time in which the series that have been restored fall idle, and make room for more.
+// memoryPatience is well over the time in which restored series with recent points fall idle, and make room for more.
 const memoryPatience = time.Hour
 
 // A sender builds remote write requests.
@@ -30,6 +30,8 @@ type sender struct {
 	reach   reach
 	lost    *client.LostBlocks
 	waiting func(reason error)
+	// mayPutOff has it fail with errPutOff, and not wait or send a second request.
+	mayPutOff bool
 	// oldest is the time of the oldest point that the next request may have.
 	oldest int64
 	// expired is the time before which the source no longer served points, so that nobody will miss them.
@@ -43,15 +45,19 @@ type sender struct {
 
 // resend sends a tenant's points as backfill. Unless there is an outage, it sends all that it can before it fails.
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
-	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, waiting: r.how.Waiting, expired: expired}
+	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, waiting: r.how.Waiting, expired: expired, mayPutOff: r.isFirstRound}
 	s.moveOldest()
 	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
-	if !isOutage(err) {
+	if !isOutage(err) && !errors.Is(err, errPutOff) {
 		err = errors.Join(err, s.flush(ctx))
 		err = errors.Join(err, s.receipt.Shortfall())
 	}
+	if errors.Is(err, errPutOff) {
+		r.note(func() { r.putOff[t.ID] = true })
+		return nil
+	}
 	r.note(func() {
-		r.done.Points += s.receipt.Stored
+		r.points[t.ID] += s.receipt.Stored
 		if s.tooOld > 0 {
 			r.tooOld[t.ID] += s.tooOld
 		}
@@ -101,6 +107,8 @@ func (s *sender) retains(t int64) bool {
 func (s *sender) flushIfFull(ctx context.Context) error {
 	if s.request.Size() < requestBytes {
 		return nil
+	} else if s.mayPutOff {
+		return errPutOff
 	}
 	return s.flush(ctx)
 }
@@ -119,6 +127,9 @@ func (s *sender) flush(ctx context.Context) error {
 		receipt, err := s.to.Backfill(ctx, request, points, client.Verbatim()...)
 		receipt, err = s.lost.PassOver(points, receipt, err)
 		s.receipt.Add(receipt)
+		if s.mayPutOff && lacksMemory(err) {
+			return client.Permanent{Err: errPutOff}
+		}
 		return err
 	}
 	var err error

@@ -65,6 +65,7 @@ type restore struct {
 	here    target
 	// withTemplate says that the cluster gets what the backup has for all tenants.
 	withTemplate bool
+	isFirstRound bool
 	// defaults are the cluster's, once the backup's have been restored.
 	defaults tenant.Settings
 	// lineages are those of the tenants and the template, as the restore began.
@@ -82,6 +83,10 @@ type restore struct {
 	configured map[string]bool
 	// reaches are those of the tenants that the cluster has taken.
 	reaches map[string]reach
+	// putOff has the tenants that the first round leaves to the second. See rounds.go.
+	putOff map[string]bool
+	// points counts each tenant's that have been stored.
+	points map[string]int64
 	// tooOld counts each tenant's points that are beyond that.
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
@@ -131,6 +136,9 @@ func (r *restore) run(ctx context.Context, partitions int, progress Progress) (R
 		err = r.saveBaseline(ctx, tenant.Template)
 	}
 	r.done.Tenants = len(r.tenants)
+	for _, points := range r.points {
+		r.done.Points += points
+	}
 	for id, points := range r.tooOld {
 		r.leaveOut("%d points of tenant %s, which are beyond its retention_days; raise that and restore again if you want them", points, id)
 	}
@@ -159,14 +167,10 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 	for _, t := range r.tenants {
 		r.byID[t.ID] = t
 	}
-	if err := r.aroundPoints(ctx, func() error { return r.replayAll(ctx, partitions, progress) }); err != nil {
+	if err := r.aroundPoints(ctx, func() error { return r.loadPoints(ctx, partitions, progress) }); err != nil {
 		return err
 	}
-	// The points may have taken hours, in which people have gone on editing.
-	if err := r.readTarget(ctx); err != nil {
-		return err
-	}
-	return r.eachTenant(ctx, r.finish)
+	return r.finishDue(ctx)
 }
 
 // replayAll sends the points of every partition.
@@ -181,7 +185,7 @@ func (r *restore) replayAll(ctx context.Context, partitions int, progress Progre
 			if replaying.Err() != nil {
 				return replaying.Err()
 			}
-			return crashguard.Catch(func() error { return r.replay(replaying, p, users) })
+			return crashguard.Catch(func() error { return r.replay(replaying, p, r.dueOf(users)) })
 		})
 	}
 	return errors.Join(replays.Wait(), context.Cause(ctx))
@@ -192,7 +196,7 @@ func (r *restore) plan() (err error) {
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches = map[string]reach{}
-	r.tooOld = map[string]int64{}
+	r.points, r.tooOld = map[string]int64{}, map[string]int64{}
 	r.recoveredAt, r.lacksPoints = map[string]int64{}, map[string]bool{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
 	if err != nil {
@@ -356,6 +360,9 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 	defer replica.Close()
 	r.noteRecovery(users, replica.recoveredAt)
 	for _, t := range users {
+		if !r.isDue(t) {
+			continue
+		}
 		for _, b := range replica.lostOf(t) {
 			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",
 				t.ID, formatMillis(b.MinT), formatMillis(b.MaxT), b.Name, replica.partition)

@@ -170,7 +170,7 @@ func (c *invocation) progress() backup.Progress {
 		defer mu.Unlock()
 		done++
 		if time.Since(told) > 2*time.Second {
-			fmt.Fprintf(c.log, "%d of %d partitions\n", done, of)
+			fmt.Fprintf(c.log, "%d of %d partitions%s\n", (done-1)%of+1, of, strings.Repeat(", for the large tenants", (done-1)/of))
 			told = time.Now()
 		}
 	}

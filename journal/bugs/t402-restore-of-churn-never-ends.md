@@ -2,14 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost pages
-
-**This bug is open** in part.
-
-## Known issue
-
-A restore of more series than fit into memory waits for half an hour at a time, and until it ends no tenant has its rules. That includes a tenant whose points are all in. Give the nodes more memory for the restore, or apply the rules by hand meanwhile.
-
 ## How it showed
 
 An outside test of 1a1dfa2e found it. Shown: 2 of 2 runs of the script on real processes, and 3 of 3 variants; the control, with the same points in lasting series, passed 1 of 1.
@@ -47,3 +39,9 @@ Such a restore takes half an hour for each time that it fills the memory, and it
 ## Whether it ends
 
 The steps above were run twice on a busy machine. With a build whose series fall idle after one minute in place of 20, the restore exited with 0 after 11 minutes, with all 1,500,001 points and the rules. With the real build it had stored 524,000 points after 21 minutes, went on as the first series fell idle, and had 774,000 after 25, when we stopped it. So it probably takes well over an hour, but no restore of this size has been run to its end with the real build.
+
+## The second fix
+
+[History is not active,](../history-is-not-active.md) and leaves memory as fast as it comes. The steps above now end with 0 after 32 s.
+
+A restore also goes through its files twice. The first round puts off every tenant that needs more than one request for a partition, or that a node refuses for memory, and the others get their rules before the second. `TestARestoreThatWaitsForMemoryLoadsTheRulesOfATenantThatIsWhole` has lost its mark. Tenants with more than about 2 MB of requests in a partition still get their rules together, at the end.

@@ -14,15 +14,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A proxy stands in for a node whose memory one tenant's history has filled.
 func TestARestoreThatWaitsForMemoryLoadsTheRulesOfATenantThatIsWhole(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T402", "the small tenant has its rules") {
-		return
-	}
 	source, target, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
 	writeHosts(t, source, "large", "m", 10, time.Now().Add(-time.Hour))
 	team{t, source.URL, "small"}.must("POST", "/prometheus/config/v1/rules/n", "{name: g, rules: [{alert: Down, expr: up == 0}]}")
@@ -43,6 +39,6 @@ func TestARestoreThatWaitsForMemoryLoadsTheRulesOfATenantThatIsWhole(t *testing.
 		http.Error(w, "memory: a node is using 196 of the 256 MiB", http.StatusServiceUnavailable)
 	}))
 	defer door.Close()
-	shell{node: target}.run(t, "restore --url "+door.URL+" "+place, 0, "1 rule group")
+	shell{node: target}.run(t, "restore --url "+door.URL+" "+place, 0, "1 rule group", "10 points")
 	require.True(t, hadRules.Load(), "the small tenant has its rules while the large one waits")
 }

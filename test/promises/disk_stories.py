@@ -161,6 +161,7 @@ def recover_choice(run):
             [n.start() for n in c.nodes]
             c.accept_loss()
             time.sleep(25)
+            c.must("POST", "/admin/tokens/confirm", {"ids": [later["id"]]})
             for n in c.nodes:
                 run.claim("D18 G4", n.call("GET", RULES + "items/after", tenant=shop.name).ok, "a rule that a survivor had is kept")
                 run.claim("D18 A4", shop.call(n, "GET", "/api/v1/status/tenant").status == 401, "a revocation that a survivor had is kept")
