@@ -41,7 +41,7 @@ The catalog has four times for the tenant: the backup, the restore, the first li
 
 After the wait, an alert whose range still reaches into the missing time is held, as after a recovery. The first version held every such alert, so a true one over `[1d]` waited for two hours after a gap of seconds, which `TestEachToolCarriesEveryKindOfDataAndEverySetting` showed. A range of over twenty times the gap is no longer held.
 
-A write costs one more look-up of its tenant. If 30,000 tenants return at once, each intake makes one change of the catalog a second.
+A write costs one more look-up of its tenant, which is 40 ns. If 30,000 tenants return at once, each intake makes one change of the catalog a second, and one for 5,000 tenants takes 5 ms to apply. Those are from one run of `BenchmarkReturningSenders` on a busy machine. It also showed 1.6 ms for each write with an unknown token, so that answer is now kept until the catalog changes. The ruler's cost with so many tenants waiting was not measured.
 
 ## What it does not do
 

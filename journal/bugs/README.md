@@ -639,7 +639,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T260: the stored value gets 400, and a refused one gets 204](t260-a-refused-value-is-taken-for-the-first.md)
 - [T374: a tenant whose settings had over 64 KiB together could not be restored](t374-large-settings-not-restored.md)
 - [T400: one team's blocked queries made the cluster's backup fail to restore](t400-blocked-queries-broke-clients.md)
-- [T402: a backup with churn could not be restored into a cluster of the size that it came from **(open)**](t402-restore-of-churn-never-ends.md)
+- [T402: a backup with churn could not be restored into a cluster of the size that it came from](t402-restore-of-churn-never-ends.md)
 - [T403: a node that started just before its bucket was mounted took itself for a copy](t403-late-mount-stops-sealing-and-purging.md)
 - [T404: a retention rule that matches more series than `max_query_series` is never carried out](t404-retention-rule-obeys-the-query-limit.md)
 - [T406: `export` could not copy a tenant with many active series, though it was within its limits](t406-a-large-tenant-cannot-be-exported.md)
@@ -683,6 +683,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1525: a restore from the bucket records a deleted metric again](t1525-a-restore-records-a-deleted-metric-again.md)
 - [U101: answers were complete without the points that a bucket had not sealed](u101-a-restored-bucket-answered-as-complete.md)
 - [U103: answers were complete after a lost block was given up](u103-answers-were-complete-without-a-block.md)
+- [U200: a restore of ten times a node's room makes it refuse some live writes **(open)**](u200-a-very-large-restore-refuses-some-live-writes.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // A proxy stands in for a node whose memory one tenant's history has filled.

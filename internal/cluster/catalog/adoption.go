@@ -81,7 +81,9 @@ func (s *state) noteAwaiting(ids []string, edit func(*tenant.Awaiting)) {
 	for _, id := range ids {
 		if record, exists := s.Tenants[id]; exists {
 			edit(&record.Awaiting)
-			_ = s.setTenant(id, record) // Its settings have not changed.
+			t := *s.tenants[id] // setTenant would decode the settings of thousands.
+			t.Awaiting = record.Awaiting
+			s.Tenants[id], s.tenants[id] = record, &t
 		}
 	}
 }
@@ -110,13 +112,26 @@ func (s *Snapshot) doubtTokens() {
 // restored or recovered, and a token that it does not know may be one that it has yet to get.
 func (c *Catalog) MayLackSendersTokens() bool {
 	return read(c, func(s *state) bool {
+		if known := c.tokenSurvey.Load(); known != nil && known.of == s && known.version == s.Version {
+			return known.mayLack
+		}
+		survey := &tokenSurvey{of: s, version: s.Version, mayLack: true}
 		for token := range maps.Values(s.Tokens) {
 			if !token.Unconfirmed && slices.Contains(token.Scopes, "write") {
-				return false
+				survey.mayLack = false
+				break
 			}
 		}
-		return true
+		c.tokenSurvey.Store(survey)
+		return survey.mayLack
 	})
+}
+
+// A tokenSurvey is what MayLackSendersTokens last found. Any stranger can bring that question, and 30,000 tokens take over a millisecond.
+type tokenSurvey struct {
+	of      *state
+	version uint64
+	mayLack bool
 }
 
 // AwaitsSettings reports whether the cluster was founded for a restore, which has yet to load the tenants' settings.

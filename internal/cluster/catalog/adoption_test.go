@@ -77,3 +77,29 @@ func TestARecoveryBeforeTheUpgradeIsFinalizedMarksNoToken(t *testing.T) {
 	require.NoError(t, s.apply(Change{Grant: &Token{ID: "1"}}))
 	require.False(t, s.Restarted(1).Tokens["1"].Unconfirmed)
 }
+
+// Each change is as large as a restore or an intake makes it, in a catalog of 30,000 tenants with a token each.
+func BenchmarkReturningSenders(b *testing.B) {
+	c, err := New(Config{}, InitialSnapshot(testInitialCluster()))
+	require.NoError(b, err)
+	var all AdoptSenders
+	for i := range 30_000 {
+		id := fmt.Sprint("team-", i)
+		require.NoError(b, c.state.apply(configure(id, `{}`)))
+		all.Await, all.Tokens = append(all.Await, id), append(all.Tokens, Token{ID: id, Tenant: id, Scopes: []string{"write"}})
+	}
+	all.At = 1
+	c.state.adoptSenders(all)
+	for name, work := range map[string]func(){
+		"adopt 1000 tokens":     func() { c.state.adoptSenders(AdoptSenders{Tokens: all.Tokens[:1000]}) },
+		"5000 tenants are back": func() { c.state.endAwaiting(EndAwaiting{Tenants: all.Await[:5000], At: 2}) },
+		"a write's look-up":     func() { c.Tenant("team-7") },
+		"an unknown token":      func() { c.MayLackSendersTokens() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
+}

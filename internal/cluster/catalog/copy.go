@@ -66,7 +66,8 @@ type Catalog struct {
 	// neededFence is the lowest Fence that voids all of this node's attempts whose outcome is unknown.
 	neededFence uint64
 
-	tenantList atomic.Pointer[tenantList]
+	tenantList  atomic.Pointer[tenantList]
+	tokenSurvey atomic.Pointer[tokenSurvey]
 }
 
 // New returns a copy that starts from a snapshot. Run keeps it current.
