@@ -34,6 +34,7 @@
 - [Which clock to believe](clocks.md)
 - [A target's times and labels, once in a block](compact-blocks.md)
 - [Comparing old points before the log](comparing-before-the-log.md)
+- [A gap is confirmed before it changes an alert](confirmation.md)
 - [Whose connection is closed?](connections.md)
 - [How does a team contain a burst without a person?](containing-a-burst.md)
 - [Fewer cores at the stand-in](cores.md)

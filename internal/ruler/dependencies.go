@@ -115,6 +115,12 @@ func (s *step) reads(state *rulestate.Group, o rules.Outputs) bool {
 	})
 }
 
+// hasInputs reports whether the other lanes and groups are known to have written all that a lane reads in a window.
+func (s *step) hasInputs(state *rulestate.Group, window int64) bool {
+	holdsARule := func(l rules.Lag) bool { return s.reads(state, l.Outputs) }
+	return len(s.awaited(window)) == 0 && !slices.ContainsFunc(s.lags(state, window), holdsARule)
+}
+
 // lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a
 // window.
 func (s *step) lastReady(state *rulestate.Group) int64 {
@@ -122,8 +128,7 @@ func (s *step) lastReady(state *rulestate.Group) int64 {
 	for range maxBatchWindows - 1 {
 		window := last + s.work.group.Interval.Milliseconds()
 		due := window+s.wait() < s.outlook.Tenant && (!s.source.Superseded() || window < s.source.EndedAt)
-		holdsARule := func(l rules.Lag) bool { return s.reads(state, l.Outputs) }
-		if !due || len(s.awaited(window)) > 0 || slices.ContainsFunc(s.lags(state, window), holdsARule) {
+		if !due || !s.hasInputs(state, window) {
 			break
 		}
 		last = window

@@ -105,8 +105,8 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
 		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(), Seams: s.seams(), Paces: s.tenantGroups.paces(),
-		Beginnings: s.beginnings(state, true),
-		ForNotice:  isNoticeNear(&s.outlook, s.work.group.Interval),
+		Beginnings: s.beginnings(state, true), Confirmation: s.confirmation(), InputsWritten: s.work.confirm.inputsWrittenAt(state),
+		ForNotice: isNoticeNear(&s.outlook, s.work.group.Interval),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
@@ -122,6 +122,9 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	}
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
+	if due := work.progress.Unconfirmed(); due != 0 {
+		work.limitDue = min(work.limitDue, max(s.confirmedAt(due), s.outlook.Limit))
+	}
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
 	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
 	work.retryAt, work.asleep = 0, false
@@ -141,7 +144,11 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	if s.stillAwaits(q.Expr) {
 		return nil, nil, errAwaitsRestore{}
 	}
-	options, err := s.options(ctx, "early pass of "+q.Expr.String(), q.Outlook)
+	purpose := "early pass of "
+	if q.Confirms != "" {
+		purpose = "confirmation of " + q.Confirms + " by "
+	}
+	options, err := s.options(ctx, purpose+q.Expr.String(), q.Outlook)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,7 +156,11 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 		defer func(began time.Duration) { s.askedForGaps += s.cfg.Clock.Mono() - began }(s.cfg.Clock.Mono())
 	}
 	options.CompleteBeyond = q.CompleteBeyond
-	s.metrics.earlyEvaluations.Inc()
+	if q.Outlook.AsksForOverdue() {
+		s.metrics.gapChecks.Inc()
+	} else {
+		s.metrics.earlyEvaluations.Inc()
+	}
 	first, last, step := time.UnixMilli(q.First), time.UnixMilli(q.Last), time.Duration(q.Step)*time.Millisecond
 	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, q.Expr, first, last, step, options)
 	if err != nil {
@@ -157,6 +168,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	}
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
+	}
+	if q.Outlook.AsksForOverdue() {
+		s.view = nil // The next query must see each point that this one has.
 	}
 	s.noteRecovery(answer)
 	if awaitsRestore(q.Expr, answer) {

@@ -73,15 +73,8 @@ func (s *step) holes() rules.Holes {
 	if state == nil {
 		return rules.Holes{}
 	}
-	if groups, d := s.tenantGroups, s.work.dependences; d == nil || d.Graph != groups.graph() {
-		processors := s.cfg.Processors
-		s.work.dependences = &rules.Dependences{Graph: groups.graph(), Group: func(id uint64) *rules.Group {
-			g, _ := parse(processors, groups.entries[id].source) // One that is not valid writes nothing.
-			return g
-		}}
-	}
 	return rules.Holes{
-		Outages: s.outages.with(s.owner.Rules().Outages(s.tenantID)), Dependences: s.work.dependences,
+		Outages: s.outages.with(s.owner.Rules().Outages(s.tenantID)), Dependences: s.dependences(),
 		Restored: s.restoredGap(),
 		LostUntil: func() int64 {
 			if until := max(s.doubtedUntil(), state.DoubtedUntil); !s.hasWrongDate(until - longestDoubt.Milliseconds()) {
@@ -90,6 +83,17 @@ func (s *step) holes() rules.Holes {
 			return 0
 		},
 	}
+}
+
+func (s *step) dependences() *rules.Dependences {
+	if groups, d := s.tenantGroups, s.work.dependences; d == nil || d.Graph != groups.graph() {
+		processors := s.cfg.Processors
+		s.work.dependences = &rules.Dependences{Graph: groups.graph(), ChangedAt: groups.changedAt, Group: func(id uint64) *rules.Group {
+			g, _ := parse(processors, groups.entries[id].source) // One that is not valid writes nothing.
+			return g
+		}}
+	}
+	return s.work.dependences
 }
 
 // logOutages follows each step, so that the lane's next leader knows of the outages that this one has seen.

@@ -28,6 +28,13 @@ type stall struct {
 	retryAt time.Duration
 }
 
+// untilOwnMoment returns the time until a side lane may next begin a step. The lanes of a group ask the same questions, and
+// a simulation replays only if they never do so at once. A step that takes no time does not put off the next.
+func untilOwnMoment(now time.Duration, lane uint64) time.Duration {
+	const period = 100 * time.Microsecond
+	return (period + time.Duration(lane%uint64(period)) - now%period) % period
+}
+
 // policy returns what becomes of a lane's next window if a rule cannot finish it.
 func (s *step) policy(state *rulestate.Group) rules.Policy {
 	// Nobody could skip the windows of a group that the catalog has forgotten.
@@ -54,6 +61,10 @@ func (s *step) stallOn(ctx context.Context, state *rulestate.Group, outcome rule
 		if err := s.commit(ctx, outcome.Ops...); err != nil {
 			return err
 		}
+	}
+	if cause, ok := errors.AsType[*rules.Unconfirmed](outcome.Stalled); ok {
+		s.awaitConfirmation(ctx, state, cause)
+		return nil
 	}
 	switch cause := outcome.Stalled; {
 	case errors.Is(cause, rules.ErrOwed):
@@ -94,6 +105,7 @@ func (s *step) forgetOutdated(state *rulestate.Group) {
 	}
 	if state != nil && s.work.members != state.Members.Sum() {
 		s.work.members, s.work.withdrawn, s.work.stall, s.streak = state.Members.Sum(), 0, stall{}, streak{}
+		s.work.confirm = confirmWait{}
 	}
 }
 

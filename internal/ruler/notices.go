@@ -36,6 +36,8 @@ const (
 	// outlooksAtOnce keeps the messages small, since they share a connection with heartbeats.
 	outlooksAtOnce = 500
 	maxNamesListed = 100
+	// maxRuleNotices bounds the rules of a tenant that get a notice of their own. The rest share those of their labels.
+	maxRuleNotices = 100
 )
 
 func urgentNoticeAfter(horizon int64) int64 { return min(horizon, latestUrgentNotice.Milliseconds()) }
@@ -117,7 +119,7 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 			}
 			role := announce.RoleOfReplica(reports[t.ID].speaker == s.cfg.Network.Self())
 			h.final[t.ID] = len(outlooks[i].Waits) == 0
-			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present()) {
+			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present(), !s.cfg.writesV10()) {
 				h.roles[noticeKey{t.ID, string(a.Labels)}] = role
 				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
 			}
@@ -125,13 +127,23 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 	}
 }
 
-// silenceNotices returns one alert for each set of the withheld rules' labels. None is resolved while any sender is
-// awaited.
-func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, now int64) (alerts []notify.Alert) {
+// silenceNotices returns one alert for each rule that would fire, and one for each set of labels of the other withheld
+// rules. None is resolved while any sender is awaited. Cluster version 10 has only the second kind.
+func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, now int64, forEachRule bool) (alerts []notify.Alert) {
 	if len(o.Waits) == 0 {
 		return nil
 	}
 	since := slices.MinFunc(o.Waits, func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }).Since
+	add := func(route string, due, all []string) {
+		startsAt := since + tooLong.Milliseconds()
+		if len(due) > 0 {
+			startsAt = since + urgentNoticeAfter(o.Horizon)
+		}
+		if startsAt <= now {
+			notice := notify.Alert{Labels: noticeLabels(route, ""), StartsAt: startsAt, Annotations: describeSilence(o.Waits, due, all)}
+			alerts = append(append(alerts, notice), laterNotices(notice, route, o.Waits, startsAt-since, open, now)...)
+		}
+	}
 	byRoute := map[string][]rules.Unpaged{}
 	for _, u := range r.Withheld {
 		if u.Alert != "" {
@@ -141,25 +153,39 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, 
 	if len(byRoute) == 0 {
 		byRoute[""] = nil // No alert reads the source, but its team should still hear that it is silent.
 	}
+	room := 0
+	if forEachRule {
+		room = maxRuleNotices
+	}
 	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
-		var due, all []string
-		startsAt := since + tooLong.Milliseconds()
-		for _, u := range byRoute[route] {
-			all = append(all, u.Alert)
-			if u.Due {
-				due, startsAt = append(due, u.Alert), since+urgentNoticeAfter(o.Horizon)
-			}
+		firing, due, all := sortWithheld(byRoute[route], room)
+		room -= len(firing)
+		for _, name := range firing {
+			add(string(model.FromPrometheus(labels.NewBuilder(model.Labels(route).Prometheus()).Set(model.StandsForLabel, name).Labels())), []string{name}, all)
 		}
-		if startsAt > now {
-			continue
+		if len(due) > 0 || len(firing) == 0 {
+			add(route, due, all)
 		}
-		notice := notify.Alert{
-			Labels: noticeLabels(route, ""), StartsAt: startsAt, Annotations: describeSilence(o.Waits, due, all),
-		}
-		alerts = append(alerts, notice)
-		alerts = append(alerts, laterNotices(notice, route, o.Waits, startsAt-since, open, now)...)
 	}
 	return alerts
+}
+
+// sortWithheld returns the names of up to so many rules that would fire, of the others that may, and of all.
+func sortWithheld(withheld []rules.Unpaged, most int) (firing, due, all []string) {
+	for _, u := range withheld {
+		if all = append(all, u.Alert); u.Fires {
+			firing = append(firing, u.Alert)
+		}
+	}
+	slices.Sort(firing)
+	firing = slices.Compact(firing)
+	firing = firing[:min(len(firing), most)]
+	for _, u := range withheld {
+		if u.Due && !slices.Contains(firing, u.Alert) {
+			due = append(due, u.Alert)
+		}
+	}
+	return firing, due, all
 }
 
 func describeSilence(waits []watermark.Wait, due, all []string) model.Labels {

@@ -59,17 +59,30 @@ func withASilentSource(t *testing.T, groups ...string) *world {
 
 const hostSilent = `{alert: HostSilent, expr: 'last_over_time(load[10m]) unless last_over_time(load[30s])', labels: `
 
-func TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts(t *testing.T) {
+func TestEachRuleThatWouldFireHasANoticeWithItsLabels(t *testing.T) {
+	checkNoticesOfWithheldAlerts(t, false,
+		`{severity="page", tidemark_alert="HostSilent"} fires from 190s {may_fire="HostSilent".*source="eu"`,
+		`{severity="page", tidemark_alert="Thin"} fires from 190s {may_fire="Thin".*source="eu"`)
+}
+
+func TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlertsBeforeAnUpgradeIsFinalized(t *testing.T) {
+	checkNoticesOfWithheldAlerts(t, true, `{severity="page"} fires .*may_fire="HostSilent, Thin".*source="eu"`)
+}
+
+func checkNoticesOfWithheldAlerts(t *testing.T, unfinalized bool, urgent ...string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := withASilentSource(t,
 			hostSilent+`{severity: page}}, {alert: High, expr: load > 5, labels: {severity: ticket}}`,
 			`{alert: Thin, expr: 'count(last_over_time(load[30s])) < 2', labels: {severity: page}},
 			{alert: InUS, expr: 'sum(load{site="us"}) > 5', labels: {severity: other}}`)
+		w.unfinalized.Store(unfinalized)
 		assert.NotContains(t, w.runTo(189), silentAlert, "the sender has not had a retry horizon")
 
 		pages := w.runTo(250)
-		assert.Equal(t, 1, strings.Count(pages, silentAlert), pages)
-		assert.Regexp(t, silentAlert+`{severity="page"} fires .*may_fire="HostSilent, Thin".*source="eu"`, pages)
+		assert.Equal(t, len(urgent), strings.Count(pages, silentAlert), pages)
+		for _, notice := range urgent {
+			assert.Regexp(t, silentAlert+notice, pages)
+		}
 		assert.Contains(t, pages, `InUS{severity="other"} fires`)
 
 		w.elect(0, 2, false)
@@ -81,16 +94,24 @@ func TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts(t *testing.T) {
 
 		w.fail("sender", false)
 		pages = w.runTo(540)
-		assert.Len(t, regexp.MustCompile(silentAlert+".* resolved").FindAllString(pages, -1), 2, pages)
+		assert.Len(t, regexp.MustCompile(silentAlert+".* resolved").FindAllString(pages, -1), len(urgent)+1, pages)
 		assert.Regexp(t, `High{host="b".* fires`, pages)
-		assert.NotRegexp(t, "HostSilent|Thin|"+delayedAlert, pages)
+		assert.NotRegexp(t, "a: (HostSilent|Thin)|"+delayedAlert, pages)
+	})
+}
+
+func TestARuleThatComesToFireLaterInASilenceHasANoticeOfItsOwn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, hostSilent+`{severity: page}}, {alert: Long, expr: 'absent_over_time(load{host="b"}[4m])', labels: {severity: page}}`)
+		assert.NotContains(t, w.runTo(300), `tidemark_alert="Long"`)
+		assert.Regexp(t, `^a: `+silentAlert+`{severity="page", tidemark_alert="Long"} fires .*\n$`, w.runTo(390))
 	})
 }
 
 func TestANoticeHasTheLabelsThatItsAlertsTemplatesGive(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := withASilentSource(t, hostSilent+`{owner: '{{ $labels.team }}', value: '{{ $value }}'}}`)
-		assert.Contains(t, w.runTo(220), silentAlert+`{owner="y"} fires`)
+		assert.Contains(t, w.runTo(220), silentAlert+`{owner="y", tidemark_alert="HostSilent"} fires`)
 	})
 }
 
@@ -195,7 +216,7 @@ func TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed(t *testing.T) {
 			{alert: Ratio, expr: 'sum(pods) / count(pods) < 1.2'}, {alert: Gone, expr: 'absent(pods{host="c"})'},
 			{alert: Whole, expr: 'sum(-load{site="us"}) < -5'}`)
 		pages := w.runTo(300)
-		assert.Regexp(t, `^a: Ratio.*\na: `+silentAlert+`.*may_fire="Gone, Short, Thin".*\na: Whole.*\n$`, pages)
+		assert.Regexp(t, `^a: Ratio.*\n.*may_fire="Gone".*\n.*may_fire="Short".*\n.*may_fire="Thin".*\na: Whole.*\n$`, pages)
 	})
 }
 

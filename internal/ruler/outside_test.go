@@ -35,6 +35,8 @@ type database struct {
 
 	lock           sync.Mutex
 	sent, recorded map[string][]promql.FPoint
+	// unseen has, by series, the points that are late though no watermark knows of it.
+	unseen map[string]unseenFailure
 }
 
 func (d *database) init() {
@@ -77,7 +79,7 @@ func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 				n, _ = search(table[key], arrivedLate+1)
 			}
 			if n > 0 && labels.Selector(matchers).Matches(ls) {
-				found = append(found, promql.Series{Metric: ls, Floats: table[key][:n]})
+				found = append(found, promql.Series{Metric: ls, Floats: w.unseen[key].without(table[key][:n])})
 			}
 		}
 		arrived = time.Now().UnixMilli()
@@ -140,7 +142,11 @@ func (w *world) Evaluate(ctx context.Context, id string, p *query.Prepared, at t
 }
 
 func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
-	w.queries.Add(1)
+	if strings.Contains(o.Asker, "confirmation of") {
+		w.confirming.Add(1)
+	} else {
+		w.queries.Add(1)
+	}
 	if tell := w.beforeQuery.Load(); tell != nil {
 		(*tell)(p.String())
 	}

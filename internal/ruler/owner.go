@@ -1,8 +1,10 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,21 +45,43 @@ type ownerPartition struct {
 }
 
 type proposal struct {
-	entry []byte
+	parts []proposalPart
+	bytes int
 	// stamps go last. They then cover the pages that the entry opens, whichever operation came first.
 	stamps []rulestate.Op
 	done   chan struct{}
 	err    error
 }
 
+// A proposalPart is the encoded operations of one caller, and its lane or 0.
+type proposalPart struct {
+	lane uint64
+	ops  []byte
+}
+
+// entry orders the parts by lane. Two lanes of a group may join as one of them moves on, so a simulation replays only
+// if it does not matter which of them came first.
+func (p *proposal) entry() []byte {
+	slices.SortStableFunc(p.parts, func(a, b proposalPart) int { return cmp.Compare(a.lane, b.lane) })
+	entry := slices.Grow(rulestate.Entry(), p.bytes)
+	for _, part := range p.parts {
+		entry = append(entry, part.ops...)
+	}
+	return rulestate.Append(entry, p.stamps...)
+}
+
 // Commit returns nil once the operations have been through the log. Whether they
 // took effect is for the rule state to say. All that arrive while an entry is under
 // way share the next.
 func (h *ownerPartition) Commit(ctx context.Context, ops ...rulestate.Op) error {
+	return h.commitFor(ctx, 0, ops)
+}
+
+func (h *ownerPartition) commitFor(ctx context.Context, lane uint64, ops []rulestate.Op) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	p := h.enqueue(ops)
+	p := h.enqueue(lane, ops)
 	select {
 	case <-p.done:
 		return p.err
@@ -66,20 +90,21 @@ func (h *ownerPartition) Commit(ctx context.Context, ops ...rulestate.Op) error 
 	}
 }
 
-func (h *ownerPartition) enqueue(ops []rulestate.Op) *proposal {
+func (h *ownerPartition) enqueue(lane uint64, ops []rulestate.Op) *proposal {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.queue) == 0 || len(h.queue[len(h.queue)-1].entry) >= entryBytes {
-		h.queue = append(h.queue, &proposal{entry: rulestate.Entry(), done: make(chan struct{})})
+	if len(h.queue) == 0 || h.queue[len(h.queue)-1].bytes >= entryBytes {
+		h.queue = append(h.queue, &proposal{done: make(chan struct{})})
 	}
-	p := h.queue[len(h.queue)-1]
+	p, part := h.queue[len(h.queue)-1], proposalPart{lane: lane}
 	for _, op := range ops {
 		if _, isStamp := op.(rulestate.Stamp); isStamp {
 			p.stamps = append(p.stamps, op)
 		} else {
-			p.entry = rulestate.Append(p.entry, op)
+			part.ops = rulestate.Append(part.ops, op)
 		}
 	}
+	p.parts, p.bytes = append(p.parts, part), p.bytes+len(part.ops)
 	if !h.proposing {
 		h.proposing = true
 		go h.propose()
@@ -89,7 +114,7 @@ func (h *ownerPartition) enqueue(ops []rulestate.Op) *proposal {
 
 func (h *ownerPartition) propose() {
 	for p := h.nextProposal(); p != nil; p = h.nextProposal() {
-		h.ProposeRules(rulestate.Append(p.entry, p.stamps...), func(result any, err error) {
+		h.ProposeRules(p.entry(), func(result any, err error) {
 			p.err = err
 			if err == nil {
 				p.err, _ = result.(error)

@@ -15,6 +15,8 @@
 // owner partition raises TidemarkAlertsDelayed when a wait grows long. Afterwards the group reads the windows
 // that it has missed in one query, and commits them one by one.
 //
+// An alert that would start or end for lack of points first waits for them to be confirmed missing. See confirm.go.
+//
 // A rule that cannot finish a window owes it, and stays behind with its readers while the others go on. See lanes.go.
 package ruler
 
@@ -163,6 +165,7 @@ type metrics struct {
 	delay, duration                 prometheus.Histogram
 	evaluations, failures           prometheus.Counter
 	earlyEvaluations, earlyFailures prometheus.Counter
+	gapChecks                       prometheus.Counter
 	setAside                        *prometheus.CounterVec
 	waits                           *prometheus.CounterVec
 	groups, behind, pages           prometheus.Gauge
@@ -195,6 +198,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		earlyFailures: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_early_failures_total", Help: "Early passes in which a rule failed. Its alerts wait for another, or for the tenant's watermark.",
 		}),
+		gapChecks: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_gap_checks_total", Help: "Queries for the gaps in an alert's series, made because it would start or end.",
+		}),
 		setAside: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_rules_set_aside_total", Help: "Times that a rule was set aside for taking too much memory or time.",
 		}, []string{"tenant"}),
@@ -209,3 +215,5 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		}, []string{"tenant"}),
 	}
 }
+
+func (c *Config) writesV10() bool { return c.ClusterVersion != nil && c.ClusterVersion().WritesV10() }

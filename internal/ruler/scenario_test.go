@@ -76,6 +76,9 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 	case "limit":
 		w.tenant.Settings.MaxSeries = number("max_series")
 	case "queries":
+		if n := w.confirming.Swap(0); n > 0 {
+			return fmt.Sprintf("%d, and %d to confirm changes\n", w.queries.Swap(0), n)
+		}
 		return fmt.Sprintln(w.queries.Swap(0))
 	case "arrive":
 		w.arrive()

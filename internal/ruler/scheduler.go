@@ -333,6 +333,9 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	if st.onTime {
 		pause += untilBatch(s.cfg.Clock.Now().Add(pause), batchInterval/2)
 	}
+	if j.lane != j.id {
+		pause += untilOwnMoment(s.cfg.Clock.Mono()+pause, j.lane)
+	}
 	s.unadmitted[st.tier].Add(1)
 	s.background(ctx, func() func() {
 		defer st.noteAdmitted()
@@ -370,7 +373,7 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		j.due = due
 		l.makeReady(j, st.yieldsTo)
 	default:
-		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
+		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state())})
 		j.backoff = 0
 		l.enqueue(j, due)
 		if due < l.outlook.Tenant && j.work.early.farBehind(due) {

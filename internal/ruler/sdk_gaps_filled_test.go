@@ -119,8 +119,9 @@ func TestRareDeltasBesideAnOutageHoldNoPage(t *testing.T) {
 		"one before and another":  {560: "cash", 715: "voucher"},
 		"one before and the same": {560: "voucher", 715: "voucher"},
 	} {
-		bubble.Test(t, func(t *testing.T) {
+		play := func(t *testing.T, confirm *float64, by int) {
 			w := newWorld(t, "http://a")
+			w.tenant.Settings.ConfirmSeconds = confirm
 			w.exportValues(stepAt(720, 50, -1), "__name__", "orders", "kind", "card", model.TemporalityLabel, model.Delta)
 			for _, kind := range []string{"cash", "voucher"} {
 				w.exportValues(func(second int) float64 {
@@ -130,7 +131,9 @@ func TestRareDeltasBesideAnOutageHoldNoPage(t *testing.T) {
 					return -1
 				}, "__name__", "orders", "kind", kind, model.TemporalityLabel, model.Delta)
 			}
-			assert.Equal(t, []string{"fires"}, w.pagesAcrossOutage(`sum(rate(orders[3m])) < 8`, 800), name)
-		})
+			assert.Equal(t, []string{"fires"}, w.pagesAcrossOutage(`sum(rate(orders[3m])) < 8`, by), name)
+		}
+		bubble.Test(t, func(t *testing.T) { play(t, new(0.0), 800) })
+		bubble.Test(t, func(t *testing.T) { play(t, nil, 840) }) // The first orders that are missing were due by 730 s.
 	}
 }

@@ -55,6 +55,7 @@ type work struct {
 	// changed and members are the group's last change and the lane's members, as of the last step.
 	changed, members uint64
 	stall            stall
+	confirm          confirmWait
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
 	awaiting    awaiting
@@ -241,13 +242,16 @@ func (s *step) due(state *rulestate.Group) int64 {
 	if due, ok := s.givesWay(state); ok {
 		return due
 	}
+	if s.work.confirm.isAt(state) {
+		return s.work.confirm.retryAt
+	}
 	return max(s.work.group.Pinned, state.Next+s.wait())
 }
 
 func (s *step) wait() int64 { return s.work.group.Wait(s.tenant.Settings.Lateness()) }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
-	if err := s.owner.Commit(ctx, ops...); err != nil {
+	if err := s.owner.commitFor(ctx, s.lane, ops); err != nil {
 		return waitf(WaitLog, "partition %d: %v", s.owner.ID(), err)
 	}
 	return nil
@@ -342,6 +346,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetGivenUp(s.outlook.GivenUp)
 	s.work.window.SetHoles(s.holes())
+	s.work.window.SetConfirmation(s.confirmation())
 	s.work.window.SetLags(s.lags(state, state.Next))
 	s.showGaps(state)
 	s.work.window.SetBeginnings(s.beginnings(state, false))
@@ -476,15 +481,16 @@ func windowOf(batch []model.Series) int64 {
 
 // The reasons for which a group waits.
 const (
-	WaitWatermark  = "watermark"  // more data may be on its way
-	WaitDependency = "dependency" // for another group's recording rules or ALERTS
-	WaitOwed       = "owed"       // a rule lacks room, is set aside or needs a lost block
-	WaitQuery      = "query"      // a query was refused or incomplete
-	WaitWrite      = "write"      // the group's output was not acknowledged
-	WaitLog        = "log"        // the owner partition takes no entries
-	WaitCatalog    = "catalog"    // for the group's definition
-	WaitTurn       = "turn"       // behind other windows
-	WaitBug        = "bug"        // the group has crashed outside its rules, or a rule may have crashed the node
+	WaitWatermark    = "watermark"    // more data may be on its way
+	WaitDependency   = "dependency"   // for another group's recording rules or ALERTS
+	WaitOwed         = "owed"         // a rule lacks room, is set aside or needs a lost block
+	WaitConfirmation = "confirmation" // an alert would start or end for lack of points that may yet come
+	WaitQuery        = "query"        // a query was refused or incomplete
+	WaitWrite        = "write"        // the group's output was not acknowledged
+	WaitLog          = "log"          // the owner partition takes no entries
+	WaitCatalog      = "catalog"      // for the group's definition
+	WaitTurn         = "turn"         // behind other windows
+	WaitBug          = "bug"          // the group has crashed outside its rules, or a rule may have crashed the node
 )
 
 // A Wait says what a group's next window is waiting for.

@@ -51,6 +51,8 @@ type groupEntry struct {
 	// recipes keeps the results of recipesThrough.
 	recipes sync.Map
 
+	shortRecords rules.ShortRecords
+
 	recordersKnown sync.Once
 	recorders      []rules.Recorder
 

@@ -70,8 +70,10 @@ type world struct {
 	retriedUntil atomic.Int64
 	givenUp      atomic.Pointer[watermark.Wait]
 	// ahead is how far the partitions' clocks are ahead of the truth.
-	ahead            atomic.Int64
-	queries          atomic.Int64
+	ahead   atomic.Int64
+	queries atomic.Int64
+	// confirming counts the queries that confirm a change of an alert, which queries leaves out.
+	confirming       atomic.Int64
 	views            atomic.Int64
 	parses, outlooks atomic.Int64
 	// recovered has the time of each partition's latest recovery.

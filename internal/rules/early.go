@@ -17,6 +17,8 @@ type RangeQuery struct {
 	// Outlook and CompleteBeyond are as in query.Options.
 	Outlook        *watermark.Outlook
 	CompleteBeyond int64
+	// Confirms names the rule for whose confirmation it is asked, if any.
+	Confirms string
 }
 
 // An EarlyStore is a tenant's data and a group's log, as an early evaluation sees them.
@@ -61,6 +63,10 @@ type EarlyPass struct {
 	Holes   Holes
 	Seams   Seams
 	Paces   Paces
+
+	Confirmation Confirmation
+	// InputsWritten, unless it is 0, is a later window than the group's last for which the rules that it reads have written all.
+	InputsWritten int64
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -89,6 +95,18 @@ type ruleProgress struct {
 	leftOut  map[string]int64
 	status   EarlyStatus
 	withheld []Unpaged
+	// unconfirmed is the earliest Unconfirmed.Due among the rule's alerts, or 0.
+	unconfirmed int64
+}
+
+// Unconfirmed returns the earliest Unconfirmed.Due that the last passes have met, or 0.
+func (p *EarlyProgress) Unconfirmed() (due int64) {
+	for _, r := range p.rules {
+		if r.unconfirmed != 0 {
+			due = min(cmp.Or(due, r.unconfirmed), r.unconfirmed)
+		}
+	}
+	return due
 }
 
 // Waiting reports whether another pass could decide more, even if the outlook stays the same.
@@ -235,6 +253,10 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	o.Recorded, o.Pace = e.State.Last, e.Paces.readBy(r, e.State.Last)
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
+	if e.InputsWritten != 0 {
+		o.Recorded = e.InputsWritten + e.Wait + 1
+		return o, true
+	}
 	return o, o.Recorded != 0 && !r.analysis.withoutHarmless().isExposed()
 }
 
@@ -267,9 +289,11 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		*p = ruleProgress{}
 		return 0, false
 	}
-	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) {
+	isConfirmed := p.unconfirmed != 0 && (p.unconfirmed <= e.Confirmation.Through || e.Confirmation.Span == 0)
+	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
 		return 0, false
 	}
+	p.unconfirmed = 0
 	p.last = last
 	p.lastUnseen = lastUnseen
 	return last, true

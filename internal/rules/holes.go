@@ -55,7 +55,9 @@ type Dependences struct {
 	Graph *Graph
 	// Group returns one of the graph's groups, or nil.
 	Group func(id uint64) *Group
-	known map[ruleEffect][]dependence
+	// ChangedAt returns when one of them was last edited. Only confirmation needs it.
+	ChangedAt func(id uint64) int64
+	known     map[ruleEffect][]dependence
 }
 
 type ruleEffect struct {

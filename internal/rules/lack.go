@@ -52,6 +52,8 @@ type dependence struct {
 	// for tolerated.
 	offset, length, tolerated time.Duration
 	recorded                  bool
+	// throughRecords and throughAlerts say that the alert reads the selector by way of a recording rule, or of ALERTS.
+	throughRecords, throughAlerts bool
 	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
 	against []dependence
 }
@@ -155,6 +157,7 @@ func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependen
 			if !reads[0].sees(r.Name, r.Recording) {
 				continue
 			}
+			written.throughRecords, written.throughAlerts = d.throughRecords || r.Recording, d.throughAlerts || !r.Recording
 			if r.Recording {
 				f.walkRule(r, e&^sparse|e.gives(sparse, absent), written)
 			} else {
@@ -214,6 +217,9 @@ func (e effect) ofOperands(n *parser.BinaryExpr) (left, right, unbalanced effect
 	case parser.LUNLESS:
 		return e, e.negated(), 0
 	case parser.LOR:
+		if hasFixedDefault(n) {
+			return e&^absent | e.gives(low, absent), e, 0
+		}
 		return e | e.gives(low, absent), e, 0
 	case parser.ADD, parser.MUL:
 		return e, e, 0
@@ -237,6 +243,13 @@ func (e effect) ofOperands(n *parser.BinaryExpr) (left, right, unbalanced effect
 		}
 	}
 	return left | moves, right | moves.mirrored(), 0
+}
+
+// hasFixedDefault reports whether an "or" is like sum(x) or vector(0), whose one series is never absent.
+func hasFixedDefault(n *parser.BinaryExpr) bool {
+	left, isAggregate := n.LHS.(*parser.AggregateExpr)
+	right, isCall := n.RHS.(*parser.Call)
+	return isAggregate && isCall && right.Func.Name == "vector" && left.Param == nil && !left.Without && len(left.Grouping) == 0
 }
 
 // towardsTrue returns the moves of a comparison's left side that missing points could make it true by.

@@ -81,6 +81,8 @@ type arrears struct {
 	texts map[rulestate.RuleKey]string
 	// owed is why the first of those does, and held why the first waits that reads another lane.
 	owed, held error
+	// unconfirmed is the first wait for a gap to end, among the rules that have one.
+	unconfirmed *Unconfirmed
 }
 
 func (a *arrears) add(r *Rule) {
@@ -99,6 +101,12 @@ func (a *arrears) owe(r *Rule, cause error) {
 		a.texts = map[rulestate.RuleKey]string{}
 	}
 	a.texts[r.Key] = clip(cause)
+}
+
+func (a *arrears) await(r *Rule, wait *Unconfirmed) {
+	if a.add(r); a.unconfirmed == nil || wait.Due < a.unconfirmed.Due {
+		a.unconfirmed = wait
+	}
 }
 
 // oweLeftOut has each rule owe the window that has found no room for a recorded series, or for ALERTS that are read.
@@ -171,6 +179,9 @@ func (w *Window) outcome() Outcome {
 		return Outcome{Ops: []rulestate.Op{owe, advance}}
 	}
 	stalled := Outcome{Stalled: cmp.Or(a.owed, a.held, ErrOtherLane)}
+	if a.unconfirmed != nil && a.owed == nil && a.held == nil {
+		stalled.Stalled = a.unconfirmed
+	}
 	if slices.ContainsFunc(owe.Debts, func(d rulestate.Debt) bool { return d.Error != state.Rule(d.Rule).Error }) {
 		owe.Leaving = nil
 		stalled.Ops = []rulestate.Op{owe}

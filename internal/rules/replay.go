@@ -278,6 +278,8 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
 	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, at: e.Outlook.Tenant, early: committed.Early}
+	confirmer := e.Confirmation.confirmer(e.store, e.rule, e.window(len(arrived.windows)-1))
+	confirmer.outlook = e.sinceBase()
 	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
@@ -291,6 +293,9 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 			continue
 		}
 		breaches, err := e.breaches(ctx, vector, e.window(i))
+		if err == nil {
+			breaches, err = e.confirm(ctx, confirmer, e.window(i), breaches, alerts)
+		}
 		if err == nil {
 			breaches, err = holes.judge(ctx, e.window(i), breaches, alerts)
 		}

@@ -84,6 +84,8 @@ type Window struct {
 	givenUp  []watermark.Wait
 	holes    Holes
 
+	confirmation Confirmation
+
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
 	filled bool
@@ -247,6 +249,10 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 			return err
 		}
 	}
+	if wait, ok := errors.AsType[*Unconfirmed](err); ok {
+		w.arrears.await(r, wait)
+		return nil
+	}
 	skipped := w.policy == Skip && Owe.owes(err, r.Recording)
 	err = w.judge(r, markQueryLimit(err))
 	if w.policy.owes(err, r.Recording) {
@@ -396,6 +402,12 @@ func (w *Window) breaches(
 	if err != nil {
 		return nil, overflow{}, err
 	}
+	return w.confirmedBreaches(ctx, store, r, before, vector)
+}
+
+func (w *Window) breachesOf(
+	ctx context.Context, store Store, r *Rule, before rulestate.Rule, vector promql.Vector,
+) (map[string]rulestate.Alert, overflow, error) {
 	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
 		return nil, overflow{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
 	}

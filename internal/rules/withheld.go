@@ -20,6 +20,8 @@ type Unpaged struct {
 	Labels model.Labels `json:"labels,omitempty"`
 	// Due says that the alert fires by the points that have come, or that it cannot be judged by them.
 	Due bool `json:"due,omitempty"`
+	// Fires says that it is the first of those.
+	Fires bool `json:"fires,omitempty"`
 }
 
 // Withheld returns the group's alerting rules that awaited series could change, as of the pass's last run.
@@ -54,7 +56,7 @@ func (e *replay) withheld(committed []rulestate.Transition) (all []Unpaged) {
 		}
 	}
 	for _, route := range slices.Sorted(maps.Keys(routes))[:min(len(routes), maxRoutes)] {
-		all = append(all, Unpaged{Alert: e.rule.Name, Labels: model.Labels(route), Due: true})
+		all = append(all, Unpaged{Alert: e.rule.Name, Labels: model.Labels(route), Due: true, Fires: true})
 	}
 	if len(all) == 0 && lasting.least() < e.outlook.Limit {
 		// Nothing shows what an awaited series would have been recorded as.

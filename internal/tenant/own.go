@@ -21,7 +21,7 @@ func isChoice(name string) bool {
 	return strings.HasPrefix(name, "otlp_") || slices.Contains([]string{
 		"over_series_limit", "rejected_metrics", "metric_relabel_configs", "ha_replica_label", "influx_bucket_label",
 		"lateness_seconds", "retry_horizon_seconds", "patience_seconds", "skip_owed_windows", "alertmanager_wait_seconds",
-		"external_labels", "usage_series", "retention_rules", "estimate_long_queries",
+		"confirm_seconds", "external_labels", "usage_series", "retention_rules", "estimate_long_queries",
 	}, name)
 }
 
@@ -42,6 +42,9 @@ func (s *Settings) field(name string) reflect.Value {
 }
 
 func (s *Settings) number(name string) float64 {
+	if name == "confirm_seconds" {
+		return s.Confirm().Seconds()
+	}
 	return s.field(name).Convert(reflect.TypeFor[float64]()).Float()
 }
 
@@ -89,7 +92,7 @@ func OwnChanges(present, asked Overrides, keepEqual bool) (Overrides, error) {
 	changes, limits := Overrides{}, Overrides{}
 	_ = json.Unmarshal(present["own_limits"], &limits) // They are absent, or have been checked.
 	for _, name := range slices.Sorted(maps.Keys(asked)) {
-		isWait := name == "lateness_seconds" || name == "retry_horizon_seconds"
+		isWait := name == "lateness_seconds" || name == "retry_horizon_seconds" || (name == "confirm_seconds" && wanted.ConfirmSeconds != nil)
 		kept := keepEqual && !bytes.Equal(asked[name], null)
 		switch {
 		case !MayChange(name):

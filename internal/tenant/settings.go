@@ -77,7 +77,9 @@ type Settings struct {
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
 	PatienceSeconds     float64 `json:"patience_seconds"`
-	RetentionDays       float64 `json:"retention_days"`
+	// ConfirmSeconds is nil for the lateness and the retry horizon together. See Confirm.
+	ConfirmSeconds *float64 `json:"confirm_seconds"`
+	RetentionDays  float64  `json:"retention_days"`
 	// RetentionRules keep some series for less time than that.
 	RetentionRules RetentionRules `json:"retention_rules"`
 	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
@@ -190,6 +192,14 @@ func (s Settings) Lateness() time.Duration { return seconds(s.LatenessSeconds) }
 
 // RetryHorizon is the longest that the tenant's agents wait before they try again.
 func (s Settings) RetryHorizon() time.Duration { return seconds(s.RetryHorizonSeconds) }
+
+// Confirm is how old a gap must be before an alert starts or ends for lack of its points.
+func (s Settings) Confirm() time.Duration {
+	if s.ConfirmSeconds == nil {
+		return s.Lateness() + s.RetryHorizon()
+	}
+	return seconds(*s.ConfirmSeconds)
+}
 
 // Patience is how long a source that has fallen silent is awaited.
 func (s Settings) Patience() time.Duration { return seconds(s.PatienceSeconds) }
@@ -314,7 +324,7 @@ func describe(k reflect.Kind) string {
 		return `an object of strings, like {"region": "eu"}`
 	case reflect.Bool:
 		return "true or false"
-	case reflect.Float64:
+	case reflect.Float64, reflect.Pointer:
 		return "a number"
 	}
 	return "a whole number"
@@ -345,6 +355,8 @@ func (s Settings) check() error {
 		return errors.New("restored_loss_at must be a time in Unix seconds, as date +%s prints it")
 	case s.LossAcceptedUntil > latestAcceptance:
 		return errors.New("loss_accepted_until must be a time in Unix seconds, as date +%s prints it")
+	case s.ConfirmSeconds != nil && (*s.ConfirmSeconds < 0 || *s.ConfirmSeconds > day):
+		return fmt.Errorf("confirm_seconds must be from 0 to %d, or null for the lateness and the retry horizon together", day)
 	case s.PatienceSeconds > 7*day:
 		return fmt.Errorf("patience_seconds must be at most %d", 7*day)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

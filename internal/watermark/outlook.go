@@ -72,6 +72,8 @@ type Outlook struct {
 	Irreplaceable bool
 	// Pace, if a rule sets it, is that of the recorded series which it reads. Append leaves it out.
 	Pace Pace `json:",omitzero"`
+	// Overdue, if a rule sets it, asks for gaps: see AskForOverdue. Append leaves it out.
+	Overdue Span `json:",omitzero"`
 	// Outages, if a rule sets them, are when Tidemark may have failed requests: see Dropped. Append leaves them out.
 	Outages []Span `json:",omitempty"`
 }

@@ -20,8 +20,9 @@ import (
 
 const (
 	evidenceFile = "evidence.txt"
-	// overdueAfter is how late a true page is when its evidence is first kept. In good health it takes up to 50 s.
-	overdueAfter = 90 * time.Second
+	// overdueAfter is how late a true page is when its evidence is first kept. In good health it takes up to 50 s, or
+	// 120 s if it waits for a gap to be confirmed.
+	overdueAfter = 150 * time.Second
 	// longStall is the shortest pause of the benchmark itself that is noted.
 	longStall = time.Second
 	// A starved node gets watermarkPatience to explain a watermark, but only lastPatience once the run is over.

@@ -82,6 +82,7 @@ func Command() *cobra.Command {
 	f.BoolVar(&cfg.Varied, "varied", false, "replace pods, vary intervals and reorder backlogs, as the scenarios of page delay do")
 	f.BoolVar(&cfg.Delete, "delete", false, "delete some series, or a range of them, every two seconds")
 	f.BoolVar(&cfg.Pairs, "pairs", false, "have every other tenant's hosts scraped by two servers, of which one is often dead or late")
+	f.BoolVar(&cfg.Unconfirmed, "no-confirmation", false, "give every tenant a confirm_seconds of 0, so that pages about missing data must meet their targets as they stand")
 	f.BoolVar(&cfg.Panels, "panels", false, "keep refreshing a panel of a few tenants of 1,000 to 8,000 series, so that nodes reuse their answers")
 	f.BoolVar(&cfg.Items, "items", false, "also add, remove and list dashboards, silences, alerts, rule groups, exemplars and tenants, and check usage and retention")
 	f.StringVar(&cfg.Prometheus, "prometheus", "", "the path of a Prometheus, which then sends one tenant's points")

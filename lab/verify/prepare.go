@@ -100,6 +100,7 @@ func (r *run) spec() world.Spec {
 	s.Varied = s.Varied || r.Varied
 	s.Deleting = r.Delete
 	s.Pairs = r.Pairs
+	s.Unconfirmed = r.Unconfirmed
 	for _, relay := range r.relays() {
 		s.Relays = append(s.Relays, relay.name)
 	}
@@ -123,6 +124,9 @@ func (r *run) createTenants(ctx context.Context, w *world.World) error {
 			"max_series":                0,
 			"max_new_series_per_second": 0,
 			"max_points_per_second":     0,
+		}
+		if w.Unconfirmed {
+			settings["confirm_seconds"] = 0
 		}
 		if i == 0 && r.scenario.wide {
 			settings["partitions"] = r.Partitions

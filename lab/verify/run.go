@@ -52,6 +52,8 @@ type Config struct {
 	Items bool
 	// Pairs has every other tenant's hosts scraped by pairs of servers.
 	Pairs bool
+	// Unconfirmed gives every tenant a confirm_seconds of 0.
+	Unconfirmed bool
 	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
 	Prometheus, VMAgent string
 

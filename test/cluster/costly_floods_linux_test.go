@@ -107,7 +107,7 @@ func loseAHostDuringAFlood(t *testing.T, clients int) {
 	defer transport.CloseIdleConnections()
 	honest := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "honest", "scopes": ["write", "read", "rules"]}`)).Token
 	culprit := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "culprit", "scopes": ["read"]}`)).Token
-	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", `{"lateness_seconds": 3}`)
+	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", `{"lateness_seconds": 3, "confirm_seconds": 0}`)
 	n.must(t, &http.Client{Transport: transport}, culprit, "GET", "/api/v1/status/buildinfo", "")
 
 	scrape := func(hosts ...string) {

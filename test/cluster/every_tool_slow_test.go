@@ -33,7 +33,7 @@ const (
 		"max_new_series_per_second": 3000, "max_points_per_second": 70000, "max_label_bytes": 900, "max_series_per_metric": 500,
 		"metric_relabel_configs": [{"action": "drop", "source_labels": ["junk"], "regex": ".+"}],
 		"otlp_scope_labels": false, "influx_bucket_label": false, "otlp_exact_labels": false, "datadog_host_tags": false, "datadog_normalize_names": false, "estimate_long_queries": true,
-		"otlp_scope_version_label": "always",
+		"otlp_scope_version_label": "always", "confirm_seconds": 3,
 		"otlp_promote_resource_attributes": ["region"], "retention_rules": [{"match": "brief", "hours": 1}],
 		"restored_loss_at": 3000, "loss_accepted_until": 2000, "max_stored_bytes": 1000000000, "exemplar_bytes": 100000,
 		"blocked_queries": [{"pattern": "costly", "regex": true, "reason": "use the logs"}],

@@ -202,7 +202,7 @@ const unusualSettings = `{
 	"otlp_scope_labels": false, "influx_bucket_label": false, "otlp_translation_strategy": "UnderscoreEscapingWithSuffixes",
 	"otlp_exact_labels": false, "datadog_host_tags": false, "datadog_normalize_names": false, "estimate_long_queries": true,
 		"otlp_scope_version_label": "always",
-	"otlp_promote_resource_attributes": ["host"], "lateness_seconds": 40, "retry_horizon_seconds": 200, "patience_seconds": 60,
+	"otlp_promote_resource_attributes": ["host"], "lateness_seconds": 40, "retry_horizon_seconds": 200, "patience_seconds": 60, "confirm_seconds": 30,
 	"retention_days": 40, "retention_rules": [{"match": "debug", "hours": 2}], "max_stored_bytes": 1000000000, "exemplar_bytes": 1000,
 	"max_query_series": 700, "max_query_points": 70000, "max_query_seconds": 50, "max_concurrent_queries": 7, "blocked_queries": ["huge"],
 	"max_rules": 70, "max_rule_bytes": 7000000, "max_alert_state_bytes": 700000, "skip_owed_windows": true, "max_dashboard_bytes": 70000,

@@ -194,6 +194,15 @@ func (h *ruleHistory) windowsOf(t *testing.T, group string) (windows []ruleWindo
 		}
 		require.True(t, group == "slow" || (len(points) > 0 && points[len(points)-1].Timestamp.Time().After(h.at(rulesEnd+3))), group)
 	})
+	eventually(t, func(t *assert.CollectT) { // A rule that waits for confirmation is behind the rest of its group.
+		type listed struct {
+			Tidemark struct {
+				Through model.Time `json:"evaluated_through"`
+			}
+		}
+		groups := decode[struct{ Data struct{ Groups []listed } }](t, h.call("GET", "/api/v1/rules?rule_group[]="+group, "")).Data.Groups
+		require.True(t, group == "slow" || (len(groups) == 1 && groups[0].Tidemark.Through.Time().After(h.at(rulesEnd+3))), group)
+	})
 	all := h.revisions[group]
 	due := all[0].answered
 	for _, p := range points {

@@ -13,7 +13,7 @@ def play(name, args):
     cluster.Node.new_machines = args.new_machines
     run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
     run.programs = {program: getattr(args, program) for program in real_stories.PROGRAMS}
-    run.crowded = args.crowd
+    run.crowded, run.confirms = args.crowd, not args.no_confirmation
     try:
         stories.STORIES[name](run)
     except Exception:
@@ -36,6 +36,7 @@ def main():
     p.add_argument("--faults", help="only these kinds, with commas")
     p.add_argument("--new-machines", action="store_true", help="a node that loses its disk also loses what it keeps outside its folder")
     p.add_argument("--crowd", action="store_true", help="add 1,000 small writes a second to `storm`, `upgrade` or a real-* story, so that nodes serve in sweeps")
+    p.add_argument("--no-confirmation", action="store_true", help="give the tenants of a real-* story a confirm_seconds of 0")
     for name in real_stories.PROGRAMS:
         p.add_argument("--" + name, default=name, type=lambda path: os.path.abspath(shutil.which(path) or path), metavar="PATH", help="for the stories named real-*")
     p.add_argument("--dir", help="where runs are kept")
@@ -54,6 +55,7 @@ def main():
     if args.inside:
         return play(args.stories[0], args)
     options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir", *real_stories.PROGRAMS) if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines + ["--crowd"] * args.crowd
+    options += ["--no-confirmation"] * args.no_confirmation
     failed = [name for name in args.stories or stories.STORIES
               if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
     print("failed: " + " ".join(failed) if failed else "all held")

@@ -28,6 +28,8 @@ TENANTS = (*KINDS, "sites")
 PROMPT, IN_TIME, THREE_HORIZONS = 27, 150, 17 + 3 * 90
 NOTICES, TOO_LONG = ("TidemarkSourceSilent", "TidemarkAlertsDelayed"), PROMPT + 300
 AFTERWARDS = 17 + 2 * 90  # Once a fault is over, a sender has a horizon to try again, and one more to deliver.
+# A page that a gap brings about may wait a horizon more. Such a gap began no later than the page's window.
+FOR_GAPS, CONFIRMED = ("Few", "Gone"), PROMPT + 90
 
 
 class World:
@@ -38,6 +40,7 @@ class World:
         self.nodes = self.c.form(nodes, zones)
         self.balancer = balance(run, self.nodes, self.mode)
         self.crowd = Crowd(self.c, [BALANCER]) if run.crowded else None
+        settings |= {} if run.confirms or program != BIN else {"confirm_seconds": 0}
         self.tenants = {name: Tenant(self.c, name, **settings) for name in TENANTS}
         self.senders = {kind: Sender(run, self.pods, self.tenants[kind], kind, ZONES) for kind in KINDS}
         for zone, kind in zip(ZONES, run.rng.sample(KINDS, len(KINDS)), strict=True):
@@ -154,6 +157,8 @@ class World:
                 run.claim("G11", paged < NEVER, f"{name}: {s} pages")
                 alone = self.had_come(name, s)
                 due = s.first + (own if alone else limit)
+                if run.confirms and s.rule in FOR_GAPS:
+                    due = max(due, s.first + CONFIRMED)
                 named = not alone and name in {*doubted, *cut} and real_judge.named_at(s, pages) <= s.first + IN_TIME
                 if named or name in lagging:
                     due = max(due, mended + AFTERWARDS)

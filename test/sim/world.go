@@ -28,6 +28,7 @@ type World struct {
 	// something meanwhile, it sets Now to that moment and returns false.
 	Sleep func(until time.Duration) bool
 
+	seed   uint64
 	agenda agenda
 	events uint64
 	story  func(line string)
@@ -36,7 +37,20 @@ type World struct {
 }
 
 func newWorld(seed uint64, story func(string)) *World {
-	return &World{Rand: rand.New(rand.NewPCG(seed, 0x71de)), Reached: map[string]int{}, story: story}
+	return &World{Rand: rand.New(rand.NewPCG(seed, 0x71de)), Reached: map[string]int{}, story: story, seed: seed}
+}
+
+// Again plays a variant of the story with the same seed, unless the story has failed. It fails if the variant does.
+func (w *World) Again(variant string, play func(*World)) {
+	if w.err != nil {
+		return
+	}
+	w.Tell("again, %s", variant)
+	again := newWorld(w.seed, w.story)
+	play(again)
+	if w.digest ^= again.digest << 1; again.err != nil {
+		w.err = fmt.Errorf("%w\n(%s)", again.err, variant)
+	}
 }
 
 type event struct {

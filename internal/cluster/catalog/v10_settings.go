@@ -6,6 +6,7 @@ import "maps"
 // behaves. Its replicas would refuse a change that names one, while those of this release made it.
 func settingsOfV11() map[string]string {
 	return map[string]string{
+		"confirm_seconds":          "null",
 		"datadog_normalize_names":  "false",
 		"estimate_long_queries":    "false",
 		"otlp_scope_version_label": `"if_several"`,

@@ -101,6 +101,9 @@ type ScanRequest struct {
 	CompleteBeyond int64 `protobuf:"varint,90,opt,name=complete_beyond,json=completeBeyond,proto3" json:"complete_beyond,omitempty"`
 	// The start and the end of each outage whose gaps are asked for.
 	Outages []int64 `protobuf:"varint,91,rep,packed,name=outages,proto3" json:"outages,omitempty"`
+	// From cluster version 11: asks for the gaps whose first point was due between these times, in place of lagging series.
+	OverdueFrom int64 `protobuf:"varint,92,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
+	OverdueTo   int64 `protobuf:"varint,93,opt,name=overdue_to,json=overdueTo,proto3" json:"overdue_to,omitempty"`
 	// Unless it is 0, a time on the partitions' clocks. The reply then says what has changed since.
 	ChangesSince int64 `protobuf:"varint,12,opt,name=changes_since,json=changesSince,proto3" json:"changes_since,omitempty"`
 	// Forbids reading downsampled points.
@@ -262,6 +265,20 @@ func (x *ScanRequest) GetOutages() []int64 {
 		return x.Outages
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetOverdueFrom() int64 {
+	if x != nil {
+		return x.OverdueFrom
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetOverdueTo() int64 {
+	if x != nil {
+		return x.OverdueTo
+	}
+	return 0
 }
 
 func (x *ScanRequest) GetChangesSince() int64 {
@@ -731,7 +748,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\x93\b\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xd5\b\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -753,7 +770,10 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	" \x01(\fR\aoutlook\x12\x14\n" +
 	"\x05tasks\x18\v \x01(\fR\x05tasks\x12'\n" +
 	"\x0fcomplete_beyond\x18Z \x01(\x03R\x0ecompleteBeyond\x12\x18\n" +
-	"\aoutages\x18[ \x03(\x03R\aoutages\x12#\n" +
+	"\aoutages\x18[ \x03(\x03R\aoutages\x12!\n" +
+	"\foverdue_from\x18\\ \x01(\x03R\voverdueFrom\x12\x1d\n" +
+	"\n" +
+	"overdue_to\x18] \x01(\x03R\toverdueTo\x12#\n" +
 	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +

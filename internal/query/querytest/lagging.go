@@ -30,6 +30,12 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
 		evidence.Delta = s.Metric.Get(model.TemporalityLabel) == model.Delta
 		evidence.HasTarget = watermark.HasTarget(model.FromPrometheus(s.Metric))
+		if o.AsksForOverdue() {
+			if gaps := o.GapsOf(evidence); len(gaps) > 0 {
+				lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Gaps: gaps})
+			}
+			continue
+		}
 		mark, awaited := o.Series(evidence)
 		evidence.MayDrop = s.Metric.Has("otel_scope_name")
 		d := query.LaggingSeries{

@@ -32,6 +32,8 @@ type LaggingSeries struct {
 	Omitted bool `json:"-"`
 	// Dropped is as in watermark.Outlook.Dropped.
 	Dropped []watermark.Span `json:"-"`
+	// Gaps are as in watermark.Outlook.GapsOf.
+	Gaps []watermark.Gap `json:"-"`
 }
 
 // The flags of a lagging series.
@@ -41,6 +43,7 @@ const (
 	flagOmitted
 	flagDropped
 	flagStays
+	flagGaps
 )
 
 // An omission is the series that the tasks pass over. It is filled before they run, and then sealed.
@@ -139,6 +142,9 @@ func (x *execution) checkAgain(ctx context.Context, c *check) error {
 }
 
 func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+	if x.Outlook.AsksForOverdue() {
+		return x.appendIfOverdue(ctx, dst, c)
+	}
 	if !x.Outlook.AsksForLagging() && !mayDrop(c.set, c.index) {
 		return dst, nil
 	}
@@ -286,6 +292,9 @@ func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, err
 		d.Omitted, d.Stays = flags&flagOmitted != 0, flags&flagStays != 0
 		if flags&flagDropped != 0 {
 			d.Dropped = codec.ReadList(r, readSpan)
+		}
+		if flags&flagGaps != 0 {
+			d.Gaps = codec.ReadList(r, readGap)
 		}
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")

@@ -22,7 +22,11 @@ func (c *Checker) judgeDelays() {
 			if class == delay.Doubtful {
 				from = max(window, c.strangersArrived(e))
 			}
-			delays[class] = append(delays[class], p.since-from)
+			took := p.since - from
+			if confirmed := c.confirmedAt(e); confirmed != 0 && p.since <= confirmed+delay.InHealth {
+				took = min(took, c.w.Lateness+delay.InHealth) // It has waited for its gap, and for nothing else.
+			}
+			delays[class] = append(delays[class], took)
 		}
 	}
 	c.report.Delays = map[delay.Class]delay.Summary{}
@@ -35,6 +39,28 @@ func (c *Checker) judgeDelays() {
 	for _, miss := range delay.TargetOf(c.scenario).Misses(c.report.Delays) {
 		c.broke(LatePage, "%s", miss)
 	}
+}
+
+// confirmedAt returns when the last gap is confirmed for which a page must wait, or 0. An alert about a host's values
+// waits only if its episode before has ended for lack of points.
+func (c *Checker) confirmedAt(e world.Episode) (at time.Duration) {
+	reach, readBy := (c.w.Lateness + c.w.Horizon).Milliseconds(), e.Fires
+	if e.Rule == world.Breach || e.Rule == world.Sustained {
+		for readBy >= e.Fires-reach && (c.w.Holds(e.Alert, readBy) || !c.w.Holds(e.Alert, readBy-c.w.Interval.Milliseconds())) {
+			readBy -= c.w.Interval.Milliseconds()
+		}
+	}
+	for _, host := range c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host}) {
+		from, to := c.w.Scrapes(host, e.Fires-reach, readBy)
+		for s := max(from, 1); s < to && !c.w.Unconfirmed; s++ {
+			isMarked := s == c.w.Hosts[host].Ends && c.w.MarksStale(host)
+			if c.w.Alive(host, s-1) && !c.w.Alive(host, s) && !isMarked {
+				due := c.w.Timestamp(host, s) + 2*c.w.Hosts[host].Jitter
+				at = max(at, c.w.Offset(min(due, readBy)+reach))
+			}
+		}
+	}
+	return at
 }
 
 // class says what a page had to wait for.

@@ -17,6 +17,10 @@ const (
 	After  = 90 * time.Second
 )
 
+// InHealth is what a page may take beyond its wait in good health. The targets hold as they stand for a tenant whose
+// confirm_seconds is 0. Under the default, a page that misses its target must come that soon after its gap is confirmed.
+const InHealth = 5 * time.Second
+
 // Class says what a page had to wait for.
 type Class string
 

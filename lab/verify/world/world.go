@@ -39,6 +39,7 @@ type Spec struct {
 	PinnedEvery  int  // the hosts of every n-th tenant know one node only
 	Skewed       bool // each tenant gets hosts whose clocks are minutes off
 	SlowReplay   bool // a backlog drains at twice real time
+	Unconfirmed  bool `json:",omitempty"` // every tenant has a confirm_seconds of 0
 	Deleting     bool `json:",omitempty"` // some hosts' points are deleted meanwhile
 	Pairs        bool `json:",omitempty"` // some tenants' hosts are scraped by two servers, of which one is often dead or late
 	FromVersion8 bool `json:",omitempty"` // the run begins with a release that acknowledges a second value

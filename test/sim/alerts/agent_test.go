@@ -67,6 +67,8 @@ type agent struct {
 	// These make the agent itself a fault. It abandons every upload, or sends at half speed, or is over the series limit.
 	abandonsUntil, lagsUntil time.Duration
 	refused                  bool
+	// failsUnseen says that no watermark can wait for it. Its alerts must be right all the same.
+	failsUnseen bool
 }
 
 // A style is how an agent batches and retries.
@@ -89,6 +91,12 @@ func (t *team) newAgent(host string) *agent {
 	}
 	a.expectBasicAlerts()
 	w.After(2*sec+w.UpTo(scrapeEvery), a.scrape)
+	return a
+}
+
+func settleAt(a *agent, home *node) *agent {
+	a.style = style{batchSize: 100, parallel: 1, minBackoff: 30 * ms, maxBackoff: 5 * sec}
+	a.every, a.jitter, a.home = scrapeEvery, 0, home
 	return a
 }
 

@@ -100,6 +100,11 @@ func TestFleets(t *testing.T) {
 // Each seed must keep every promise, and the pages of all seeds together must meet the target.
 func (s scenario) test(t *testing.T) {
 	t.Parallel()
+	s.measure(t, playing)
+	t.Run("confirm_seconds=0", func(t *testing.T) { s.measure(t, playingWithoutConfirmation) })
+}
+
+func (s scenario) measure(t *testing.T, playing func(func(*world)) func(*testing.T, *sim.World)) {
 	var mu sync.Mutex
 	runs := map[uint64]map[delay.Class][]time.Duration{} // A seed that is played twice counts once.
 	sim.RunFewer(t, 250, nil, playing(func(w *world) {
@@ -166,6 +171,9 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 					class = delay.Arrived
 				}
 				took := w.pager.paged[page{a.alertOn, spell.start}] - window
+				if confirmed := a.confirmedAfter(spell.start); confirmed > 0 && took <= confirmed+delay.InHealth {
+					took = min(took, settings.Lateness()+delay.InHealth) // It has waited for its gap, and for nothing else.
+				}
 				if class == delay.Doubtful {
 					took -= a.awaitsStrangers(spell.start)
 				}

@@ -23,10 +23,12 @@ import (
 // EvaluateRange serves early passes. They may read past points that have yet to be delivered, so only their pages are judged.
 // Without an outlook it serves a group that is catching up, and is judged and delayed as Evaluate is.
 func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
-	key := fmt.Sprint("early ", id, expr, start.UnixMilli(), end.UnixMilli())
+	key := fmt.Sprint("early ", id, expr, start.UnixMilli(), end.UnixMilli(), o.Asker)
 	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
 		w, t := l.w, l.w.team(id)
-		if !o.Outlook.AsksForLagging() {
+		if o.Outlook.AsksForOverdue() {
+			w.Reached["gaps_asked_for"]++ // Its result is not used.
+		} else if !o.Outlook.AsksForLagging() {
 			w.Reached["windows_read_together"]++
 			t.judgeQuery(key, end.UnixMilli())
 		} else {
@@ -38,7 +40,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 			return
 		}
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-			if o.Outlook.AsksForLagging() {
+			if o.Outlook.AsksForLagging() || o.Outlook.AsksForOverdue() {
 				coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook, start.Add(-2*time.Minute).UnixMilli())...)
 			}
 			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
@@ -63,9 +65,14 @@ func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *waterm
 		})
 		t.w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
-			d, err := scan.CheckSeries(context.Background(), o, set, i, &samples)
+			var d query.LaggingSeries
+			if o.AsksForOverdue() {
+				d.Gaps, err = scan.FindGaps(context.Background(), o, set, i, &samples)
+			} else {
+				d, err = scan.CheckSeries(context.Background(), o, set, i, &samples)
+			}
 			t.w.Require(err == nil, "query: %v", err)
-			if d.Watermark < o.Limit || d.Vouches {
+			if d.Watermark < o.Limit || d.Vouches || len(d.Gaps) > 0 {
 				d.Labels = set.Labels(i, nil)
 				lagging = append(lagging, d)
 			}

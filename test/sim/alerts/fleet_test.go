@@ -81,11 +81,11 @@ func (w *world) newFleet(id string, settings tenant.Settings, services int) *tea
 	}
 
 	first := t.agents[0]
-	t.expect(&truth{alertOn: alertOn{"Absent", first.host}, group: t.fleet, reads: first.alone, holds: func(window int64) bool {
+	t.expect(&truth{alertOn: alertOn{"Absent", first.host}, group: t.fleet, reads: first.alone, aboutMissingData: true, holds: func(window int64) bool {
 		return !first.measured(0, 15_000, window)
 	}})
 	thin := func(name, service string, least int, reads func() []*agent) {
-		t.expect(&truth{alertOn: alertOn{name, service}, group: t.fleet, reads: reads, holds: func(window int64) bool {
+		t.expect(&truth{alertOn: alertOn{name, service}, group: t.fleet, reads: reads, aboutMissingData: true, holds: func(window int64) bool {
 			present := countMeasured(reads(), 0, 15_000, window)
 			return 0 < present && present < least
 		}})
@@ -147,7 +147,7 @@ func (a *agent) expectFleetAlerts() {
 	a.expect(&truth{alertOn: alertOn{"StillHot", a.host}, group: a.fleet, reads: a.alone, single: true, holds: func(window int64) bool {
 		return hot(window) && hot(window-interval) && window > a.fleet.state.First
 	}})
-	a.expect(&truth{alertOn: alertOn{"Overdue", a.host}, group: a.fleet, reads: a.alone, holds: func(window int64) bool {
+	a.expect(&truth{alertOn: alertOn{"Overdue", a.host}, group: a.fleet, reads: a.alone, aboutMissingData: true, holds: func(window int64) bool {
 		last := a.upTo(window) - 1
 		if last >= 0 && value.IsStaleNaN(a.scraped[last].V) {
 			last--

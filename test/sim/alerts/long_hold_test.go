@@ -46,17 +46,12 @@ func playLongHold(t *testing.T, services int, story func(*world, *team)) {
 	}))
 }
 
-func settleAt(a *agent, home *node) *agent {
-	a.style = style{batchSize: 100, parallel: 1, minBackoff: 30 * ms, maxBackoff: 5 * sec}
-	a.every, a.jitter, a.home = scrapeEvery, 0, home
-	return a
-}
-
 // unpagedOf lists the alerts, of those given, whose latest spell has begun and has not been heard of.
 func unpagedOf(w *world, alerts map[string]alertOn) (unpaged []string) {
 	for _, name := range slices.Sorted(maps.Keys(alerts)) {
 		spells := w.pager.truths[alerts[name]].spells(w.clock())
 		w.Require(len(spells) > 0, "story: %s is never due", name)
+		w.pager.truths[alerts[name]].awaitConfirmed(w, spells[len(spells)-1])
 		if w.pager.paged[page{alerts[name], spells[len(spells)-1].start}] == 0 {
 			unpaged = append(unpaged, name)
 		}

@@ -62,6 +62,7 @@ func (w *world) calm(latest time.Duration) {
 		w.Require(w.Now < latest, "writes stalled: they are still being refused")
 	}
 	w.outlastAlerts()
+	w.awaitConfirmations()
 	for began := w.Now; !w.allHeard(began); {
 		w.Pass(2 * sec)
 	}

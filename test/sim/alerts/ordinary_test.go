@@ -51,6 +51,7 @@ func requirePaged(w *world, within time.Duration, alerts ...alertOn) {
 		spells := w.pager.truths[on].spells(w.clock())
 		w.Require(len(spells) > 0, "story: %v is never due", on)
 		for _, s := range spells {
+			within := max(within, w.pager.truths[on].awaitConfirmed(w, s))
 			at := w.pager.paged[page{on, s.start}]
 			w.Require(at != 0, "no page: %v from %v", on, w.when(s.start))
 			w.Require(at-w.when(s.start) <= within, "late page: %v took %v", on, at-w.when(s.start))

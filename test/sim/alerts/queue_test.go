@@ -54,6 +54,8 @@ func pageOfDeath(a *agent) time.Duration {
 func requireDeathPaged(t *testing.T, a *agent, when string, within time.Duration) {
 	took := pageOfDeath(a)
 	t.Logf("a host that died %s paged after %v", when, took.Round(sec))
+	truth := a.w.pager.truths[alertOn{"Silent", a.host}]
+	within = max(within, truth.awaitConfirmed(a.w, truth.spells(a.w.clock())[0]))
 	a.w.Require(took <= within, "late page: that of a host which died %s took %v", when, took)
 }
 

@@ -72,7 +72,8 @@ type team struct {
 type group struct {
 	id    uint64
 	owner model.Partition
-	state rulestate.Group // as committed
+	state rulestate.Group // of its main lane, as committed
+	lanes []*rulestate.Group
 
 	lateSinceRemoval bool // of a node
 }
@@ -91,6 +92,9 @@ func (w *world) newTeam(id string) *team {
 
 // newTenant returns a team with the basic rules and no agents.
 func (w *world) newTenant(id string, settings tenant.Settings) *team {
+	if w.believesGapsAtOnce {
+		settings.ConfirmSeconds = new(0.0)
+	}
 	seed := w.Rand.Uint64()
 	created := tenant.New(id, settings, seed, partitions)
 	w.amend(func(v *view) { v.tenants[id] = created })
@@ -133,7 +137,7 @@ func (t *team) judgeWatermark(m *partition.Replica) {
 	mark = t.watermark()
 	w.Require(mark <= w.clock(), "early watermark: that of %s is in the future", t.id)
 	for _, a := range t.agents {
-		if unsent := a.unsent(); len(unsent) > 0 {
+		if unsent := a.unsent(); len(unsent) > 0 && !a.failsUnseen {
 			w.Require(unsent[0].T > mark, "early watermark: that of %s is %v, but %s is still to deliver %v", t.id, w.when(mark), a.host, w.when(unsent[0].T))
 		}
 	}
@@ -160,11 +164,17 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 	w := t.w
 	for _, g := range t.groups {
 		now := m.Rules().Group(g.id)
-		if g.owner != m.ID() || now == nil || slices.Contains(previous, now) {
+		if g.owner != m.ID() || now == nil {
+			continue
+		}
+		hadSideLanes := len(g.lanes) > 1
+		if g.judgeSideLanes(w, m.Rules().Lanes(g.id)); slices.Contains(previous, now) {
 			continue
 		}
 		switch before := g.state; {
 		case before.Next == 0:
+		case hadSideLanes && now.Next == before.Next && now.Members.Sum() != before.Members.Sum():
+			w.Reached["lane_rejoined"]++
 		case now.Revision == before.Revision && now.Next == before.Next && !slices.EqualFunc(now.Rules, before.Rules, sameEarlyTransitions):
 			w.Reached["paged_early"]++
 		case now.Revision != before.Revision && now.Next == before.Next:
@@ -182,7 +192,7 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 func (t *team) judgeQuery(key string, window int64) {
 	w := t.w
 	for _, a := range t.agents {
-		if unsent := a.unsent(); len(unsent) > 0 {
+		if unsent := a.unsent(); len(unsent) > 0 && !a.failsUnseen {
 			w.Require(unsent[0].T > window, "early window: %v is evaluated, but %s is still to deliver %v", w.when(window), a.host, w.when(unsent[0].T))
 		}
 	}

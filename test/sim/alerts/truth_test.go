@@ -23,6 +23,8 @@ type truth struct {
 	reads func() []*agent
 	// single says that the alert is about the values of one source, and not about missing data or an aggregate.
 	single bool
+	// aboutMissingData says that a gap can start it.
+	aboutMissingData bool
 
 	first, next int64 // the windows that have been worked out
 	known       []spell
@@ -72,7 +74,7 @@ func (a *agent) expectBasicAlerts() {
 		recorded := window - (window-a.hosts.state.First)%interval
 		return a.measured(1, interval, recorded)
 	}
-	a.expect(&truth{alertOn: alertOn{"Silent", a.host}, group: a.hosts, reads: a.alone, holds: func(window int64) bool {
+	a.expect(&truth{alertOn: alertOn{"Silent", a.host}, group: a.hosts, reads: a.alone, aboutMissingData: true, holds: func(window int64) bool {
 		return a.measured(0, 90_000, window) && !a.measured(0, 7_000, window)
 	}})
 	a.expect(&truth{alertOn: alertOn{"Busy", a.host}, group: a.peaks, reads: a.alone, holds: func(window int64) bool {

@@ -37,7 +37,7 @@ func TestSimulation(t *testing.T) {
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
 		"message_relayed", "heartbeat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_source_silent", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
-		"paged", "resolved",
+		"paged", "resolved", "rule_waited_for_confirmation",
 	}
 	sim.Run(t, paths, playing((*world).script))
 }
@@ -56,18 +56,26 @@ func TestLostAnswers(t *testing.T) {
 	}))
 }
 
+// playing plays a story with the default confirm_seconds, and again with 0 if it limits the delay of a page about missing data.
 func playing(script func(*world)) func(*testing.T, *sim.World) {
 	return func(t *testing.T, seeded *sim.World) {
-		bubble.Test(t, func(*testing.T) {
-			w := &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
-			w.Sleep = w.sleep
-			w.Play(func() { script(w) }, w.describe)
-			for _, n := range w.nodes {
-				n.halt()
-			}
-			time.Sleep(time.Minute)
-		})
+		if play(t, seeded, script).limitsMissingData {
+			seeded.Again("with a confirm_seconds of 0", func(again *sim.World) { playingWithoutConfirmation(script)(t, again) })
+		}
 	}
+}
+
+func play(t *testing.T, seeded *sim.World, script func(*world)) (w *world) {
+	bubble.Test(t, func(*testing.T) {
+		w = &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
+		w.Sleep = w.sleep
+		w.Play(func() { script(w) }, w.describe)
+		for _, n := range w.nodes {
+			n.halt()
+		}
+		time.Sleep(time.Minute)
+	})
+	return w
 }
 
 // world is one run.
@@ -87,6 +95,10 @@ type world struct {
 	// aloneUntil is when a cluster of one node got its second, or 0.
 	aloneUntil  time.Duration
 	removedNode bool
+	// believesGapsAtOnce gives every tenant a confirm_seconds of 0.
+	believesGapsAtOnce bool
+	// limitsMissingData says that the story has limited the delay of a page about missing data.
+	limitsMissingData bool
 	// bodiesLost says that nothing of an abandoned upload's body arrives, and bodiesOpaque that half does, but can't be decoded.
 	bodiesLost, bodiesOpaque bool
 	// forwardedFor says that the load balancer gives each agent's address.

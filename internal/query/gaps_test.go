@@ -1,0 +1,67 @@
+package query_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// askForGaps asks at 600 s for the gaps of the last 90 s, as a rule does.
+func askForGaps(t testing.TB, c *querytest.Cluster, text string) []query.LaggingSeries {
+	expr, err := query.Prepare(text)
+	require.NoError(t, err)
+	o, at := asRule, time.UnixMilli(afterEpoch(600))
+	o.Outlook = watermark.AskForOverdue(watermark.Span{From: afterEpoch(510), To: afterEpoch(600)}, 15_000)
+	a, err := c.Nodes[0].EvaluateRange(t.Context(), "t", expr, at, at, time.Millisecond, o)
+	require.NoError(t, err)
+	require.True(t, a.Complete)
+	return a.Lagging
+}
+
+func TestTheNodesListTheSeriesThatHaveMissedAPoint(t *testing.T) {
+	c := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 8})
+	c.AddTenant("t", func(*tenant.Settings) {})
+	c.WriteFrom(shard.Origin{Via: 1}, "t",
+		scraped("n", "whole", "", 0, 615), scraped("n", "silent", "", 0, 550), scraped("n", "long dead", "", 0, 400),
+		scraped("n", "one half", "a", 0, 550), scraped("n", "one half", "b", 0, 615),
+		scraped("n", "both halves", "a", 0, 400), scraped("n", "both halves", "b", 0, 550))
+	var hosts []string
+	for _, s := range askForGaps(t, c, "count(n)") {
+		require.Len(t, s.Gaps, 1)
+		require.InDelta(t, afterEpoch(550), s.Gaps[0].Due, 15_000)
+		hosts = append(hosts, string(s.Labels.Get("host")))
+	}
+	require.ElementsMatch(t, []string{"silent", "both halves"}, hosts)
+}
+
+// BenchmarkGaps compares a rule's own query with the one for its gaps.
+func BenchmarkGaps(b *testing.B) {
+	for _, hosts := range []int{1, 1000} {
+		c, at := querytest.New(b, querytest.Config{Nodes: 6, Partitions: 64}), time.UnixMilli(afterEpoch(600))
+		c.AddTenant("t", func(*tenant.Settings) {})
+		for host := range hosts {
+			c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", fmt.Sprint(host), "", 0, 550+65*int64(min(host, 1))))
+		}
+		rule, err := query.Prepare("count(present_over_time(n[45s])) < 1000")
+		require.NoError(b, err)
+		b.Run(fmt.Sprint("rule/", hosts), func(b *testing.B) {
+			for b.Loop() {
+				_, err := c.Nodes[0].Evaluate(b.Context(), "t", rule, at, asRule)
+				require.NoError(b, err)
+			}
+		})
+		b.Run(fmt.Sprint("gaps/", hosts), func(b *testing.B) {
+			for b.Loop() {
+				require.Len(b, askForGaps(b, c, "count(n)"), 1)
+			}
+		})
+	}
+}

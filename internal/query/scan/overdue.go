@@ -1,0 +1,50 @@
+package scan
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// appendIfOverdue is appendIfLagging for an outlook that asks for gaps.
+func (x *execution) appendIfOverdue(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+	gaps, err := FindGaps(ctx, x.Outlook, c.set, c.index, &c.samples)
+	c.read += len(c.samples.T) + len(c.samples.Histograms)
+	if err != nil || len(gaps) == 0 {
+		return dst, err
+	}
+	dst = codec.AppendBytes(append(binary.AppendVarint(dst, 0), flagGaps), c.labels())
+	return codec.AppendList(dst, gaps, func(b []byte, g watermark.Gap) []byte {
+		return codec.AppendBool(codec.AppendBool(codec.AppendVarints(b, g.After, g.Due, g.Until), g.Paced), g.Filled)
+	}), nil
+}
+
+func readGap(r *codec.Reader) watermark.Gap {
+	return watermark.Gap{After: r.Varint(), Due: r.Varint(), Until: r.Varint(), Paced: r.Bool(), Filled: r.Bool()}
+}
+
+// FindGaps returns those of one series of a set that an outlook asks for. The set must reach back as far as
+// watermark.History asks. It overwrites the buffer.
+func FindGaps(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) ([]watermark.Gap, error) {
+	halves, from, to := set.Halves(i)
+	all := make([]watermark.Evidence, 0, 2)
+	for half := from; half < to; half++ {
+		e, err := readEvidence(ctx, o, halves, half, buffer)
+		if err != nil {
+			return nil, err
+		}
+		if half+1 < to { // The next half takes the buffer.
+			stale := make([]bool, len(e.Times))
+			for n := range stale {
+				stale[n] = e.IsStale(n)
+			}
+			e.Times, e.IsStale = slices.Clone(e.Times), func(n int) bool { return stale[n] }
+		}
+		all = append(all, e)
+	}
+	return o.GapsOf(all...), nil
+}

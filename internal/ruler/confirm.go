@@ -1,0 +1,92 @@
+package ruler
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/rules"
+)
+
+// A lane that waits for a gap to be confirmed (see rules/confirm.go) sleeps in its tenant's queue, like one that waits
+// for the watermark. It wakes when the gap is old enough, for each new window, so that an early pass can page for its
+// other alerts, and at growing intervals between those, to see whether the points have come.
+
+// firstConfirmRetry, in milliseconds, is the first of those intervals. Each later one is twice as long as the wait so far.
+const firstConfirmRetry = 5000
+
+// A confirmWait is the last try of a window that waits for confirmation. Its times are those of the watermark.
+type confirmWait struct {
+	window, retryAt, inputsWritten int64
+	wait                           *Wait
+}
+
+// confirmation is zero until an upgrade is finalized, since a tenant can turn it off only then.
+func (s *step) confirmation() rules.Confirmation {
+	entry := s.tenantGroups.entries[s.id]
+	if s.cfg.writesV10() || entry == nil {
+		return rules.Confirmation{}
+	}
+	c := rules.NewConfirmation(&s.outlook, s.tenant.Settings.Confirm(), s.tenant.Settings.Lateness())
+	c.Dependences, c.ShortRecords = s.dependences(), &entry.shortRecords
+	return c
+}
+
+// confirmedAt returns the soonest that the watermark can have confirmed a gap whose first point was due at a time.
+func (s *step) confirmedAt(due int64) int64 {
+	return s.outlook.Limit + due - s.confirmation().Through - 1
+}
+
+// awaitConfirmation follows a window that no rule of the lane could finish for a young gap.
+func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, cause *rules.Unconfirmed) {
+	s.stalled, s.streak = false, streak{}
+	before, interval := s.work.confirm.inputsWrittenAt(state), s.work.group.Interval.Milliseconds()
+	latest := state.Next + (s.outlook.Tenant-1-s.wait()-state.Next)/interval*interval
+	w := &s.work.confirm
+	*w = confirmWait{window: state.Next, inputsWritten: s.inputsWritten(ctx, state, latest), wait: waitf(WaitConfirmation, "%v", cause)}
+	w.wait.Remedy = "The alert goes on once the points have come, or have been missing for " +
+		s.tenant.Settings.Confirm().Round(time.Second).String() + ". The tenant's confirm_seconds sets that."
+	if s.work.early.due(&s.outlook, s.cfg.Clock.Mono()) || w.inputsWritten != before {
+		s.evaluateEarly(ctx, state)
+	}
+	pause := min(max(2*(s.outlook.Limit-state.Next-s.wait()), firstConfirmRetry), longestRest.Milliseconds())
+	if w.inputsWritten == latest-interval {
+		pause = s.outlook.Limit - latest - s.wait() - watermarkStep.Milliseconds() // The recorders are about to write that window.
+	}
+	w.retryAt = max(min(s.outlook.Limit+pause, s.confirmedAt(cause.Due), s.work.early.limitDue), s.outlook.Limit)
+}
+
+// inputsWritten returns the last of a lane's windows, up to a latest, for which all rules that it reads have written.
+// They have for its next window, which has just been evaluated.
+func (s *step) inputsWritten(ctx context.Context, state *rulestate.Group, latest int64) int64 {
+	if sources := s.notKnownReady(state, latest); len(sources) > 0 {
+		for id, p := range s.gather(ctx, sources, false) {
+			s.tenantGroups.entries[id].noteProgress(p)
+		}
+	}
+	for latest > state.Next && !s.hasInputs(state, latest) {
+		latest -= s.work.group.Interval.Milliseconds()
+	}
+	return max(latest, state.Next)
+}
+
+// isAt reports whether the lane still waits at that window.
+func (w confirmWait) isAt(state *rulestate.Group) bool {
+	return state != nil && w.wait != nil && state.Next == w.window
+}
+
+// waitAt returns why a lane sleeps, or nil.
+func (w confirmWait) waitAt(state *rulestate.Group) *Wait {
+	if !w.isAt(state) {
+		return nil
+	}
+	return w.wait
+}
+
+// inputsWrittenAt is rules.EarlyPass's InputsWritten.
+func (w confirmWait) inputsWrittenAt(state *rulestate.Group) int64 {
+	if !w.isAt(state) {
+		return 0
+	}
+	return w.inputsWritten
+}

@@ -1,0 +1,104 @@
+package watermark
+
+import "slices"
+
+// This file finds where a series lacks points by its own timestamps alone, whatever is known of its sender. Rules ask
+// for that before they let an alert start or end for lack of points.
+
+// A Gap is a stretch in which a series has missed a point, with no stale marker to explain it.
+type Gap struct {
+	// After is the time of the point before it, and Due when the next should have come. That is at once if the
+	// series has only one point.
+	After, Due int64
+	// Until is its last moment, which is far in the future while the series is silent.
+	Until int64
+	// Paced says that the series has enough points to show that it is sent again and again.
+	Paced bool
+	// Filled says that late points have closed it since.
+	Filled bool
+}
+
+// AskForOverdue returns an outlook by which no series lags, for a reader who wants the gaps whose first point was due in a span.
+func AskForOverdue(due Span, lateness int64) *Outlook {
+	return &Outlook{Tenant: due.From - 1, Lateness: lateness, Overdue: due}
+}
+
+// AsksForOverdue reports whether the outlook is from AskForOverdue.
+func (o *Outlook) AsksForOverdue() bool { return o != nil && o.Overdue != Span{} }
+
+// GapsOf returns the gaps that the outlook asks for, given a series or the halves of a pair. A pair lacks a point only
+// where all of its running halves do.
+func (o *Outlook) GapsOf(halves ...Evidence) (gaps []Gap) {
+	var filled []Gap
+	running := 0
+	for _, e := range halves {
+		last := len(e.Times) - 1
+		if e.Recorded || last < 0 || (len(halves) > 1 && e.IsStale(last)) {
+			continue
+		}
+		if running++; running == 1 {
+			gaps = e.missedPoints()
+		} else {
+			gaps = sharedGaps(gaps, e.missedPoints())
+		}
+		if oldest := e.At - e.Lag; e.Lag > o.Lateness {
+			filled = append(filled, Gap{After: oldest - 1, Due: oldest, Until: e.At - o.Lateness, Filled: true})
+		}
+	}
+	return slices.DeleteFunc(append(gaps, filled...), func(g Gap) bool {
+		return g.Due > o.Overdue.To || g.Until < o.Overdue.From || (g.Due < o.Overdue.From && !g.Filled)
+	})
+}
+
+// missedPoints returns all of a series' gaps, in order. The step of a regular series is its median one. An irregular
+// series has missed a point only once it has been quiet for longer than at any time before.
+func (e Evidence) missedPoints() (gaps []Gap) {
+	step, isRegular := e.usualStep()
+	for i, at := range e.Times {
+		if e.IsStale(i) {
+			continue
+		}
+		g := Gap{After: at, Due: at + step, Until: never, Paced: len(e.Times) >= leastPoints}
+		if i+1 < len(e.Times) {
+			g.Until = e.Times[i+1] - 1
+		}
+		if g.Until-at >= step*3/2 {
+			gaps = append(gaps, g)
+		}
+		if !isRegular {
+			step = max(step, g.Until-at)
+		}
+	}
+	return gaps
+}
+
+// usualStep returns the median time from a point to the next, or 1 if there is only one point.
+func (e Evidence) usualStep() (median int64, isRegular bool) {
+	steps := make([]int64, 0, len(e.Times))
+	for i := 1; i < len(e.Times); i++ {
+		if !e.IsStale(i - 1) {
+			steps = append(steps, e.Times[i]-e.Times[i-1])
+		}
+	}
+	if len(steps) == 0 {
+		return 1, true
+	}
+	slices.Sort(steps)
+	median = steps[(len(steps)-1)/2]
+	from, _ := slices.BinarySearch(steps, median*9/10)
+	to, _ := slices.BinarySearch(steps, median*11/10+1)
+	return median, 2*(to-from) >= len(steps)
+}
+
+// sharedGaps returns the stretches in which two halves have both missed a point.
+func sharedGaps(first, second []Gap) (shared []Gap) {
+	for _, a := range first {
+		for _, b := range second {
+			g := Gap{After: max(a.After, b.After), Due: max(a.Due, b.Due), Until: min(a.Until, b.Until), Paced: a.Paced || b.Paced}
+			if g.Due <= g.Until {
+				shared = append(shared, g)
+			}
+		}
+	}
+	return shared
+}

@@ -1,0 +1,52 @@
+# A gap is confirmed before it changes an alert
+
+Date: 2027-01-10. Status: current.
+
+The watermark waits only for a failure that it has seen. A sender that fails unseen leaves the same record as a dead one until it tries again, and each attempt to guess which it is has had bugs.
+Confirmation needs no guess.
+
+**No alert starts or ends in a window because of a gap, until that gap is as old as the tenant's `confirm_seconds`.** [The manual](../docs/rules.md#confirmation) says which alerts that delays.
+
+## How
+
+- A rule asks for gaps only in a window in which one of its alerts would become pending, fire or end. The nodes that hold the series answer from their timestamps alone. Nothing is kept about a sender.
+- If a young gap could be the cause, the rule stays at that window, in a lane of its own, and evaluates it again. So the alerts are those of a rule that saw all points at once, if the points come in time.
+- Meanwhile early passes page for the rule's other alerts.
+- A recording rule does not wait. An alert on its series waits for the gaps of its inputs, and is then judged by the recorder's expression.
+- A gap does not age while Tidemark itself is out of its sender's reach.
+
+The oracle is `TestFailuresThatNothingSeesStartAndEndNoAlert`. It hides random points for less than the confirmation, and requires the pages of a run in which none was hidden.
+
+## What was tried
+
+| Way | Why not |
+|---|---|
+| Keep the one alert as it is, and let its rule go on | A true gap that ends before it is confirmed never pages |
+| Judge a series by the watermark's outlook | That waits for series whose gap cannot have the effect in question |
+| Let the alert on a recorded series only wait | The short records are still there afterwards, so it pages falsely, only later |
+| Judge it by the recorder's expression alone | After an edit that expression is another, and a sender may write the metric too. True pages were late or lost |
+
+Two lanes of one group that began at one instant made the simulation differ between runs of a seed. Commits are now ordered by lane.
+
+## What it costs
+
+A rule whose alerts stay as they are makes no more queries than before: `TestARuleWhoseAlertsStayAsTheyAreAsksForNoGaps`.
+
+`TestWhatItCostsWhenAllTenantsWaitForConfirmation` has 30,000 tenants wait at once, each with a group of two rules every 30 s. It has the real scheduler and a stand-in for the query engine, and ran once, on busy cores.
+
+| | Queries for each tenant in 90 s | Cores |
+|---|---|---|
+| In health | 3.0 | 0.36 |
+| While all wait | 18.6 | 1.52 |
+
+In `BenchmarkGaps` the real engine takes 0.4 ms to ask for the gaps of one series, and 3.4 ms for 1,000. The rule itself takes 0.3 and 1.6 ms.
+So those 6,200 queries a second would take about 2.5 cores in all if each read one series. That has not been run on real nodes.
+
+## What it does not cover
+
+- A series that has never been seen, or that ended with a stale marker.
+- A gap that only hides a breach, or keeps an alert as it is. No alert changes then, so nothing asks.
+- A selector whose check for gaps is over a query's limit goes by the stored points.
+- Which records are short is kept in memory. A new leader knows it only while the gap is open or was filled lately.
+- An alert goes by its records, short or not, if their recorder's group was edited since they were made, or if the gap gave a series that the recorder would not have.
+- Where a rule has no early passes, its other alerts wait with it, and so do rules that read its `ALERTS`.
