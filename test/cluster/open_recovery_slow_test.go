@@ -83,3 +83,34 @@ func TestAStartFromAnOldDiskIsOpenUntilItsListsAreRestoredOrDiscarded(t *testing
 		require.True(t, slices.ContainsFunc(before, func(name string) bool { return !slices.Contains(left, name) }))
 	}, 2*waitLimit, time.Second)
 }
+
+func TestATenantThatARecoveryHasForgottenGetsMarkedAnswers(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	survivor := c.Nodes[2]
+	survivor.Stop()
+	writeHosts(t, c.Nodes[0], "a", "m", 10, time.Now())
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	require.Zero(t, requireMarked(t, survivor, "a", "m[1h]"))
+	require.Zero(t, requireMarked(t, survivor, "a|b", "m[1h]"))
+	acceptLoss(t, c.Nodes[2:])
+	require.Zero(t, pointsIn(t, survivor, "a", "m[1h]"))
+}
+
+func TestARestoreFromTheBucketMarksWhatWasNotSealed(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	lost := start(t, 1, "--bucket", "file://"+root).Nodes[0]
+	writeHosts(t, lost, "a", "m", 10, time.Now())
+	awaitObject(t, root+"/catalogs/*", `"a":`)
+	eventually(t, func(t *assert.CollectT) {
+		saved, _ := filepath.Glob(root + "/*/documents/????")
+		require.Len(t, saved, len(decode[[]partitionStatus](t, call("GET", lost.URL+"/admin/partitions", ""))))
+	})
+	lost.Kill()
+	fresh := start(t, 1).Nodes
+	require.Zero(t, restoreMarked(t, fresh[0], "--from-bucket file://"+root))
+	acceptLoss(t, fresh)
+	require.Zero(t, pointsIn(t, fresh[0], "a", "m[1h]"))
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,20 +42,6 @@ func requireMarked(t *testing.T, n *localcluster.Node, tenant, selector string) 
 	return points
 }
 
-func TestATenantThatARecoveryHasForgottenGetsMarkedAnswers(t *testing.T) {
-	t.Parallel()
-	c := start(t, 3)
-	survivor := c.Nodes[2]
-	survivor.Stop()
-	writeHosts(t, c.Nodes[0], "a", "m", 10, time.Now())
-	c.Kill()
-	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
-	require.Zero(t, requireMarked(t, survivor, "a", "m[1h]"))
-	require.Zero(t, requireMarked(t, survivor, "a|b", "m[1h]"))
-	acceptLoss(t, c.Nodes[2:])
-	require.Zero(t, pointsIn(t, survivor, "a", "m[1h]"))
-}
-
 func TestALossThatHasYetToHappenCannotBeAccepted(t *testing.T) {
 	t.Parallel()
 	sh := shell{node: start(t, 1).Nodes[0]}
@@ -62,23 +49,6 @@ func TestALossThatHasYetToHappenCannotBeAccepted(t *testing.T) {
 		sh.run(t, fmt.Sprintf("tenant set %s loss_accepted_until=%d", id, time.Now().Add(time.Hour).Unix()), 1, "in the future")
 		sh.run(t, fmt.Sprintf("tenant set %s loss_accepted_until=%d", id, time.Now().Unix()), 0)
 	}
-}
-
-func TestARestoreFromTheBucketMarksWhatWasNotSealed(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	lost := start(t, 1, "--bucket", "file://"+root).Nodes[0]
-	writeHosts(t, lost, "a", "m", 10, time.Now())
-	awaitObject(t, root+"/catalogs/*", `"a":`)
-	eventually(t, func(t *assert.CollectT) {
-		saved, _ := filepath.Glob(root + "/*/documents/????")
-		require.Len(t, saved, len(decode[[]partitionStatus](t, call("GET", lost.URL+"/admin/partitions", ""))))
-	})
-	lost.Kill()
-	fresh := start(t, 1).Nodes
-	require.Zero(t, restoreMarked(t, fresh[0], "--from-bucket file://"+root))
-	acceptLoss(t, fresh)
-	require.Zero(t, pointsIn(t, fresh[0], "a", "m[1h]"))
 }
 
 // One pod takes another's place in the first window that is recorded again. The rule's text is the same, or has been changed.
@@ -108,4 +78,17 @@ func TestAReplayEndsASeriesInItsFirstWindow(t *testing.T) {
 		replay(expr, change)
 		require.Contains(t, m.instant(fmt.Sprintf("sum(pod_mem @ %d)", change.Unix()+60)), `"100"]`, expr)
 	}
+}
+
+// countOnce counts the points of a range selector, and says whether the answer was complete.
+func countOnce(n *localcluster.Node, tenant, selector string) (points int, complete bool, body string) {
+	a := call("GET", n.URL+"/api/v1/query?"+url.Values{"query": {selector}}.Encode(), "", "X-Scope-OrgID", tenant)
+	if a.status != 200 {
+		return 0, false, a.body
+	}
+	r := decode[reading](new(assert.CollectT), a)
+	for _, series := range r.Data.Result {
+		points += len(series.Values)
+	}
+	return points, r.Tidemark.Complete, fmt.Sprint(r.Warnings)
 }

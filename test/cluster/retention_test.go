@@ -37,19 +37,6 @@ func writeHostsAt(t *testing.T, n *localcluster.Node, tenant, metric string, hos
 	})
 }
 
-// countOnce counts the points of a range selector, and says whether the answer was complete.
-func countOnce(n *localcluster.Node, tenant, selector string) (points int, complete bool, body string) {
-	a := call("GET", n.URL+"/api/v1/query?"+url.Values{"query": {selector}}.Encode(), "", "X-Scope-OrgID", tenant)
-	if a.status != 200 {
-		return 0, false, a.body
-	}
-	r := decode[reading](new(assert.CollectT), a)
-	for _, series := range r.Data.Result {
-		points += len(series.Values)
-	}
-	return points, r.Tidemark.Complete, fmt.Sprint(r.Warnings)
-}
-
 func millisAgo(d time.Duration) int64 { return time.Now().Add(-d).UnixMilli() }
 
 // One node is paused while a tenant's retention is raised and its history is imported. When it resumes, it and one
