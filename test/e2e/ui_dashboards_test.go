@@ -137,3 +137,12 @@ func TestAnAnswerThatLacksWholeSeriesSaysSoInEveryView(t *testing.T) {
 	b.open("/rule", "query", "cpu_load > 5")
 	b.sees(".incomplete", "Incomplete answer")
 }
+
+func TestADashboardThatWasSavedInTheCommonFormatShowsItsPanels(t *testing.T) {
+	t.Parallel()
+	p := newPast()
+	p.add(func(float64) float64 { return 1 }, "depth", "host", "a")
+	b := p.browse(t)
+	b.openDashboard(`{"title": "d", "panels": [{"type": "timeseries", "title": "Depth", "targets": [{"expr": "depth"}]}]}`)
+	b.sees(".tile .title a", "Depth")
+}
