@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"reflect"
@@ -135,7 +136,7 @@ func (s CatalogSaver) Compare(ctx context.Context) error {
 }
 
 // keepWhatWasLost brings this node's catalog up to date, and returns the marks of the saved one. It copies that to a name of its
-// own if the cluster has since gone back, and has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
+// own if the cluster has since gone back, and has other settings, rules, pagers or tokens. The saved ones may be the newer, and have no other copy.
 func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord) (marks []uint64, _ error) {
 	data, err := record.read(ctx, s.Bucket)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
@@ -171,7 +172,7 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 	if err != nil {
 		return nil, err
 	}
-	s.Logger.Warn("the bucket has settings or rules from before the recovery that the cluster lacks; "+
+	s.Logger.Warn("the bucket has settings, rules or tokens from before the recovery that the cluster lacks; "+
 		"bring them back with tidemark restore --from-bucket and --cluster-id, or delete the object", "object", kept, "cluster_id", path.Base(kept))
 	return saved.Catalog.SaveMarks, nil
 }
@@ -184,7 +185,11 @@ func (r changingRecord) keep(ctx context.Context, b bucket.Bucket, data []byte, 
 }
 
 func restoredParts(s catalog.Snapshot) []any {
-	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers}
+	var tokens []string
+	if !s.Versions.Current.WritesV10() { // The last release saves none.
+		tokens = slices.Sorted(maps.Keys(s.Tokens))
+	}
+	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens}
 }
 
 // EachCatalog calls visit for the bucket's catalog of the cluster with the given ID or, with none, for each that it has.

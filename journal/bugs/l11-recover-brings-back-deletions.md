@@ -87,3 +87,5 @@ The bucket's copy of the catalog lists the revoked tokens, about ten seconds aft
 ## Tokens wait for the operator
 
 From cluster version 11, a revived catalog marks every token [unconfirmed](../restored-tokens.md). It may write, so no sender loses points, and its other calls get 503 until `tidemark token confirm`. That is safe in both histories, but for the writes of a revoked sender. `TestARevocationThatOnlyLostNodesKnewOfLetsNobodyRead` shows it.
+
+So does a cluster that finds a later catalog in its bucket, also if that differs only in a token. `TestAnOldDiskThatLacksOnlyARevocationLetsThatTokenReadNoMore` shows it.
