@@ -55,6 +55,7 @@ What failed on the way:
 | Proof is only a half that keeps its pace in the gap | Rates dipped in rolling restarts, where the half that takes over has just come. For a rate it is now proof too that no interval passed without a scrape |
 | That interval may be one and a half | 36 steps from 15 s to 30 s stayed mixed, against 6 |
 | No more than those two proofs | False pages over a minute went from 266 to 291, all where both halves miss scrapes at about one time. A half that goes on at its old times has now skipped |
+| A takeover stands until the half has missed a second scrape | The counts of pages were exactly as before, but 14 and 29 rates were mixed again after the two slowdowns in step. The two begin with the same points, so one must give way |
 | A count is joined as soon as the other half covers an open gap | From 15 s to 30 s it was 9 for 6 again |
 
 We replayed the comparison of ba462cf1's parent, with its seven stories and three skews of the clock.
@@ -72,7 +73,7 @@ Such a series is given the successful scrapes of its `up`, its *lead*. The lead 
 
 An instant selector already had a half that [speaks for the target](one-half-speaks-for-a-target.md), but by another rule than a steady series' choice. They now share one. That took the mixed steps after a slowdown from 280 of 12,060 to none.
 
-Rates do not follow the lead. They are most of all queries, and each series' rate is one half's anyway.
+Rates do not follow the lead. They are most of all queries, and each series' rate is one half's anyway. They read `up` only to learn who has stamped uneven points. We first skipped that if the halves had a time in common anywhere, and a graph then differed from its steps.
 
 ### A node without `up`
 
@@ -84,6 +85,8 @@ Letting the coordinator fetch them would have run each such query twice. Asking 
 
 The nodes already compare each half with the outlook in an early pass. They now name a half that is late where a less preferred one has come further. The coordinator asks again, and every series drops what that half has sent beyond the watermark. It is a takeover at the watermark, for all series at once, and it needs no `up`.
 
+On a real node, with one half's `x` stuck in a source of its own, `x != y` paged with the last release and not with this, and an alert that was due paged with both (one run each).
+
 No page waits while one half is whole. If both are late, for different series, those that lack the other half's points wait. So does a pair whose other half has died in the five minutes before the watermark, while its namesake in another pair is late. And so does an `up` that the other half reports as 0. An early pass that meets a late half costs twice as much, within the share that early passes have.
 
 ### Exports
@@ -92,7 +95,23 @@ Each part of an export was one window, so two parts could choose different halve
 
 ## Speed
 
-A series that neither begins nor ends reads nothing more than before. Other series read `up` for a range function that is no rate, at about 40 µs for each target.
+These are the least and the most milliseconds of three runs, each on one core of a very busy machine, with old and new side by side and their cores changed each time. The first rows are `BenchmarkPairs`. In the others, `BenchmarkChangingTargets`, every one of 1,000 targets changes its label within the hour, and has no other selected series. That is the worst case, since `up` is read once for each target.
+
+| | An hour's graph, before | After | One instant, before | After |
+|---|---|---|---|---|
+| A healthy pair's rate | 24–36 | 22–30 | 7.5–11 | 7.9–9.7 |
+| Each half restarted | 123–147 | 85–120 | 8.3–11 | 8.5–11 |
+| Both miss one in 30 | 230–237 | 183–203 | 15 | 11–13 |
+| Stamped by the target | 99–111 | 98–109 | 17–20 | 18–20 |
+| Changing, a rate | 41–50 | 33–38 | 3.8–6.1 | 3.8–5.7 |
+| Changing, a selector | 251–260 | 251–273 | 19–22 | 17–20 |
+| The same on six nodes | 263–362 | **375–497** | 19–29 | **29–41** |
+| Changing, `avg_over_time` | 36–43 | **121–140** | 3.2–5.4 | **6.7–10** |
+| The same on six nodes | 32–47 | **141–177** | 5.5–6.9 | **9.3–17** |
+
+The aim was that nothing be slower, and the three rows in bold miss it. They are the answers that were wrong without `up`. Their profile is flat: the search, the read, and a choice at each step near the change. Our first version took 4.7 times as long as before on one node, and 9.5 times for a server without a partner. It also searched every healthy counter for resets, which cost a graph a fifth more.
+
+`tidemark-lab verify --pairs --varied` kept every promise on five nodes with seed 301, and in the scenario `upgrade` from the last release with seed 302.
 
 ## What is left
 

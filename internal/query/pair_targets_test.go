@@ -238,11 +238,13 @@ func TestAChangingTargetsGraphIsItsSteps(t *testing.T) {
 			p.Write("t", target.scrapedBy(half, times, 0, func(float64) bool { return r.IntN(8) == 0 })...)
 		}
 	}
-	steps := map[string]uint64{}
-	for at := 0.0; at <= 2400; at += 20 {
-		maps.Copy(steps, p.graph("timestamp(role)", at, at, 1))
+	for _, expr := range []string{"timestamp(role)", "count_over_time(role[1m])", "ts_of_last_over_time(role[5m])", "rate(role[2m])"} {
+		steps := map[string]uint64{}
+		for at := 0.0; at <= 2400; at += 20 {
+			maps.Copy(steps, p.graph(expr, at, at, 1))
+		}
+		require.Equal(t, p.graph(expr, 0, 2400, 20), steps, expr)
 	}
-	require.Equal(t, p.graph("timestamp(role)", 0, 2400, 20), steps)
 }
 
 func TestAPairShowsOneSeriesWhileALabelChangesNearAResharding(t *testing.T) {

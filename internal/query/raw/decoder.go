@@ -3,6 +3,7 @@ package raw
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -41,7 +42,10 @@ func (d *decoder) decode(parts []part) (Series, error) {
 	if !hasHalves(parts) && (!d.takesLoneHalves || parts[0].sender() == 0) {
 		return Series{Samples: &d.samples}, d.decodeHalf(parts)
 	}
-	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(bytes.Compare(a.rank(), b.rank()), compareLeads(a, b)) })
+	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(compareLeads(a, b), bytes.Compare(a.rank(), b.rank())) })
+	if parts[0].isLead() {
+		return Series{}, fmt.Errorf("%w: a lead without its pair", codec.ErrMalformed)
+	}
 	d.pair.Reset(parts[0].labels)
 	for held := 0; len(parts) > 0; {
 		n := 1

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
@@ -48,11 +49,15 @@ func FuzzJoin(f *testing.F) {
 	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []model.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
 	half := raw.AppendHalf(nil, name, 1, pair.Late{{From: 1, Until: 2}}, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}})
 	f.Add(raw.AppendHalf(half, name, 2, nil, &shard.Samples{Histograms: []model.Histogram{counted(3, 1, 0)}}))
+	lead := raw.AppendLead(nil, name, 1, &chunk.Points{T: []int64{1, 2}, V: []float64{1, 1}})
+	f.Add(lead)
+	f.Add(append(lead, half...))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {
 			if windows, err := raw.FindWindows(joined, s.Labels()); windows != nil && err == nil {
 				_, _ = windows.Between(t.Context(), 0, 100, pair.FunctionNamed("rate"))
+				_, _ = windows.Between(t.Context(), 0, 100, pair.Function{})
 			}
 			for it := s.Iterator(nil); it.Next() != chunkenc.ValNone; {
 				it.AtT()

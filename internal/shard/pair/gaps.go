@@ -225,7 +225,7 @@ func (p *Pair) hasNoTakeover() bool {
 	if w.present[0] != h || len(h.late) > 0 || p.hasHoleAtAnEdge(h, byCover) {
 		return false
 	}
-	return (w.function.byEdges && h.hi-h.lo > 1 && !w.hasReset()) || !p.hasHoleInside(h, byCover)
+	return len(h.holes) == 0 || (w.function.byEdges && h.hi-h.lo > 1 && !w.hasReset()) || !p.hasHoleInside(h, byCover)
 }
 
 // findUnproven returns the first half that has no proven hole, or nil. Only a rate is better for a join of halves that

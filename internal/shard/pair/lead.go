@@ -28,9 +28,26 @@ func (p *Pair) NeedsLead(minT int64, f Function) bool {
 	return !s.isAllLive || pauses || p.beginsFrom(Before(minT, sureHistory))
 }
 
-// mayBeStampedApart reports whether the points are uneven, though the halves have no time in common but perhaps their first.
+// mayBeStampedApart reports whether some window and its History may have uneven points, though the halves have no time in
+// common there but perhaps the first.
 func (p *Pair) mayBeStampedApart() bool {
-	return p.isUneven() && p.evidenceBetween(math.MinInt64, math.MaxInt64).common == 0
+	if !p.isUneven() {
+		return false
+	}
+	s, from := &p.stamps, 0
+	for i := 1; i <= len(s.times); i++ {
+		if i < len(s.times) && s.common[i] == s.common[i-1] {
+			continue
+		}
+		isLong := from == 0 || s.times[i-1]-s.times[from] >= History
+		if isLong && p.evidenceBetween(s.times[from], s.times[i-1]).uneven > 0 {
+			return true
+		}
+		if from = i; i < len(s.times) && s.times[i]-s.times[i-1] > History {
+			return true // The series has begun again.
+		}
+	}
+	return false
 }
 
 // Follow takes the series' lead from those of its OwnWitnesses that are an UpMetric.
