@@ -192,12 +192,6 @@ func acceptLoss(t *testing.T, nodes []*localcluster.Node) {
 	acceptLossBy(t, "/admin/tenants/_default", nodes)
 }
 
-// discardLoss is acceptLoss without a restore of the points that are set aside.
-func discardLoss(t *testing.T, nodes []*localcluster.Node) {
-	t.Helper()
-	acceptLossBy(t, "/admin/tenants/_default?discard=true", nodes)
-}
-
 func acceptLossBy(t *testing.T, path string, nodes []*localcluster.Node) {
 	t.Helper()
 	setting := fmt.Sprintf(`"loss_accepted_until":%d`, time.Now().Unix())

@@ -65,12 +65,6 @@ func (d datadogTeam) ask(expr string, at int64) map[string]string {
 	return values
 }
 
-// stored lists the series of the flushes as they are stored.
-func (d datadogTeam) stored() []map[string]string {
-	path := "/api/v1/series?match[]=" + url.QueryEscape(`{__name__=~"queue|orders"}`)
-	return decode[struct{ Data []map[string]string }](d.t, d.settled("GET", path, "")).Data
-}
-
 // Each seed has a tenant, whose flushes and announcements come in an order of their own, twice, and on both sides of a restore.
 func TestPointsAreStoredAlikeInEveryOrderOfFlushesAnnouncementsAndRestores(t *testing.T) {
 	t.Parallel()

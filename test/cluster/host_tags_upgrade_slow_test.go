@@ -5,6 +5,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
 	"testing"
 	"time"
@@ -93,4 +94,10 @@ func TestAnUpgradeRenamesNoDatadogSeriesAndWidensNoToken(t *testing.T) {
 	require.Len(t, onlyProd.ask("queue", now), 2)
 	require.Empty(t, allButProd.ask(`{__name__=~".+"}`, now))
 	require.Empty(t, plainProd.ask(`{__name__=~".+"}`, now))
+}
+
+// stored lists the series of the flushes as they are stored.
+func (d datadogTeam) stored() []map[string]string {
+	path := "/api/v1/series?match[]=" + url.QueryEscape(`{__name__=~"queue|orders"}`)
+	return decode[struct{ Data []map[string]string }](d.t, d.settled("GET", path, "")).Data
 }

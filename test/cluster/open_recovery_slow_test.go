@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -113,4 +114,22 @@ func TestARestoreFromTheBucketMarksWhatWasNotSealed(t *testing.T) {
 	require.Zero(t, restoreMarked(t, fresh[0], "--from-bucket file://"+root))
 	acceptLoss(t, fresh)
 	require.Zero(t, pointsIn(t, fresh[0], "a", "m[1h]"))
+}
+
+// discardLoss is acceptLoss without a restore of the points that are set aside.
+func discardLoss(t *testing.T, nodes []*localcluster.Node) {
+	t.Helper()
+	acceptLossBy(t, "/admin/tenants/_default?discard=true", nodes)
+}
+
+// requireOpenRecovery requires that a deletion is refused, with the way on.
+func requireOpenRecovery(t *testing.T, n *localcluster.Node, tenant, selector string) {
+	t.Helper()
+	var a answer
+	eventually(t, func(t *assert.CollectT) {
+		a = call("POST", n.URL+"/api/v1/admin/tsdb/delete_series?match[]="+selector, "", "X-Scope-OrgID", tenant)
+		require.NotContains(t, []int{0, http.StatusServiceUnavailable}, a.status, a.body)
+	})
+	require.Equal(t, http.StatusConflict, a.status, a.body)
+	require.Contains(t, a.body, "loss_accepted_until")
 }

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -15,18 +14,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
-
-// requireOpenRecovery requires that a deletion is refused, with the way on.
-func requireOpenRecovery(t *testing.T, n *localcluster.Node, tenant, selector string) {
-	t.Helper()
-	var a answer
-	eventually(t, func(t *assert.CollectT) {
-		a = call("POST", n.URL+"/api/v1/admin/tsdb/delete_series?match[]="+selector, "", "X-Scope-OrgID", tenant)
-		require.NotContains(t, []int{0, http.StatusServiceUnavailable}, a.status, a.body)
-	})
-	require.Equal(t, http.StatusConflict, a.status, a.body)
-	require.Contains(t, a.body, "loss_accepted_until")
-}
 
 // requireMarked waits for an answer that is marked for a recovery, and counts its points.
 func requireMarked(t *testing.T, n *localcluster.Node, tenant, selector string) (points int) {

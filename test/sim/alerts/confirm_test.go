@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/lab/verify/delay"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -56,20 +55,6 @@ func (a *truth) confirmedAfter(window int64) time.Duration {
 				after = max(after, time.Duration(due-window)*ms+host.widest.Settings.Confirm())
 			}
 		}
-	}
-	return after
-}
-
-// awaitConfirmed lets time pass until a spell has paged, or its gap has been confirmed and paged for. It returns how
-// long after its window that may be, or 0 if there is nothing to confirm.
-func (a *truth) awaitConfirmed(w *world, s spell) time.Duration {
-	w.limitsMissingData = w.limitsMissingData || a.aboutMissingData
-	after := a.confirmedAfter(s.start)
-	if after == 0 {
-		return 0
-	}
-	for after += delay.InHealth; w.pager.paged[page{a.alertOn, s.start}] == 0 && w.Now < w.when(s.start)+after; {
-		w.Pass(sec)
 	}
 	return after
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/lab/verify/delay"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -367,4 +368,18 @@ func TestFailuresWithoutEndDelayAPageByThreeHorizons(t *testing.T) {
 			requirePaged(w, 270*sec+rounds*shutInEach+asInHealth, alertOn{"Silent", "a1"})
 		})
 	})
+}
+
+// awaitConfirmed lets time pass until a spell has paged, or its gap has been confirmed and paged for. It returns how
+// long after its window that may be, or 0 if there is nothing to confirm.
+func (a *truth) awaitConfirmed(w *world, s spell) time.Duration {
+	w.limitsMissingData = w.limitsMissingData || a.aboutMissingData
+	after := a.confirmedAfter(s.start)
+	if after == 0 {
+		return 0
+	}
+	for after += delay.InHealth; w.pager.paged[page{a.alertOn, s.start}] == 0 && w.Now < w.when(s.start)+after; {
+		w.Pass(sec)
+	}
+	return after
 }
