@@ -82,8 +82,17 @@ func run(ctx context.Context, o options) error {
 	schedule(ctx, tests, costs, o.cores, watchMachine(watching), func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
 	err = report.close()
 	if o.record {
-		costs.update(all, report.passed)
-		err = errors.Join(err, costs.write(costsFile))
+		err = errors.Join(err, record(all, report.passed))
 	}
 	return err
+}
+
+// record reads the table again, since another pool may have written it meanwhile.
+func record(tests []test, passed costs) error {
+	table, err := readCosts(costsFile)
+	if err != nil {
+		return err
+	}
+	table.update(tests, passed)
+	return table.write(costsFile)
 }
