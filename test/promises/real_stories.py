@@ -52,7 +52,8 @@ class World:
         for name in TENANTS:
             self.c.must("POST", RULES + "n", {"name": "g", "interval": f"{INTERVAL}s", "rules": rules}, tenant=name)
         self.made = now()
-        assert until(lambda: self.has_evaluated(max(self.made + 20, now() - 25)), 200), "the rules did not start"
+        behind = 25 + 90 * run.confirms  # Some pod has always ended lately, and Gone waits for that gap.
+        assert until(lambda: self.has_evaluated(max(self.made + 20, now() - behind)), 200), "the rules did not start"
         time.sleep(run.rng.uniform(0, 15))
         self.began = now()
         self.arrivals: dict[tuple[str, str, float], float] = {}
