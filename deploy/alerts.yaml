@@ -80,6 +80,17 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of writes are refused, and not for a tenant's limit."}
 
+      # A node that has just started is busy catching up.
+      - alert: TidemarkOverloaded
+        expr: avg by (job) (avg_over_time(tidemark_overloaded[5m]) and tidemark_overloaded offset 5m) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: Most nodes have more work than they can do.}
+
+      - alert: TidemarkNodeSlow
+        expr: max_over_time(tidemark_weight[10m]) < 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} gets much less of its processors' time than the other nodes."}
+
       # A rule's query is tried until it is complete, so its failures are delays, which TidemarkRulesBehind covers.
       - alert: TidemarkQueriesFailing
         expr: |

@@ -105,6 +105,7 @@ func TestSlowEarlyPassesLeaveThePlacesOfWindowsFree(t *testing.T) {
 			assert.LessOrEqual(t, running.Add(1), int64(maxRunningPerTenant))
 			time.Sleep(20 * time.Second)
 		}))
+		w.fail("speed", true) // Each query is then asked by itself.
 		w.fail("sender", true)
 		pages := w.runTo(250)
 

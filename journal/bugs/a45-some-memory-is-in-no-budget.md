@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-Memory in no budget: reading back for retried points (32 MiB and more, limited only by tenant), lanes, a pager's lists (7 times its alerts), routes (H30).
+Memory in no budget: the copy of a dense series' head that is read back for a retried point, lanes, a pager's lists (7 times its alerts), routes (H30).
 
 ## How it showed
 
@@ -17,6 +17,8 @@ The reviewer's opinion: Fixable: charge it. All tenants retry after an outage.
 ## What has been tried
 
 Reading back was charged to its tenant's memory for queries, and read smaller parts where that had no room. It passed a test of the shard, but no outside test could try it, so it was left out. It also missed the copy of a head's stream, which does not shrink with the span that is read.
+
+The batches that are read back at once are now [bounded over all tenants](../overloads-that-end.md#memory), by the node's memory. That bounds how many such copies there are, and not their size.
 
 ## The test
 

@@ -17,6 +17,9 @@ A leader judges new series by the replicas that it hears from. One that is silen
 Nothing was built. Keeping a silent node's last figure does not help, since that does not grow with the burst. Each leader could add what it has admitted since, but in T290 the excess is the sum over several leaders.
 Refusing new series while a replica is away would let one dead node stop them for everyone. The likeliest fix is for the balancer to move replicas off a node that cannot hold them, before that node has caught up.
 
+Two more were weighed later, and not built either. A leader could add its own growth to a silent follower's last figure. That would pass the test, in which every node holds every partition, and leave the case of a follower that holds more of the burst than any leader.
+A follower could stop applying when its memory is critical. But series are forgotten by entries of the log, so it would never free any, and its log could not be trimmed. That needs the balancer's move as its way out.
+
 ## The test
 
 `TestABurstDoesNotOverfillAFollowerThatWasAway` in `test/cluster` is marked as expected to fail.

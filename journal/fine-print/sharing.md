@@ -24,7 +24,10 @@ of its tenant's recent use. So a backlog delays large and small tenants about eq
 | Queue | What may be under way |
 |---|---|
 | Writes | A sixteenth of `--memory`, and 256 MiB at most. |
-| Decoding them | Two requests for each core, of which one tenant may have half. The tenant whose decoding has lately taken least goes first. |
+| Writes that wait for a slow partition, or for one to record the intake's heartbeats | An eighth of `--memory`, and 1 GiB at most. From a quarter of that, the latter wait unread. When it is full, a write for a partition that has lagged for 3 s is refused. A partition lags if it takes half a second, and four times as long as the quickest quarter do. |
+| Comparing retried points with the stored ones, at a leader | One batch for each 256 MiB of `--memory`, and at least three. As many again may wait for the bucket. |
+| Early passes | 64, and 64 more that have waited an interval or belong to a group that is catching up. |
+| Decoding writes | Two requests for each core, of which one tenant may have half. The tenant whose decoding has lately taken least goes first. |
 | New series, at a partition's leader | 16,384. Further ones delay only their own sender. |
 | The work of queries and rules | One turn of a millisecond on each core but one, so small queries do not wait for large ones. |
 | [Queries](querying.md#when-there-are-too-many) | `max_concurrent_queries`, and only a few large ones for each tenant. |
@@ -56,7 +59,7 @@ A saturated node varies `Retry-After` among the senders that it refuses for `ove
 
 Some senders ignore that header, and could become a load of their own. So a node gives a tenant only 50 prompt refusals a second, with a burst of 500, and a body counts once more for each 64 KiB.
 Beyond that it keeps each 503 back for up to a second.
-While the senders that it has refused are due back over 10 seconds ahead, it also answers no `overload` sooner than 4 seconds after the request came, whoever's it is.
+While the senders that it has refused are due back over 10 seconds ahead, it also answers no `overload` sooner than 1.5 seconds after the request came, whoever's it is.
 
 ## Memory
 
