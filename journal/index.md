@@ -113,6 +113,7 @@
 - [Opening version 10, and deleting the writers of version 8](opening-version-10.md)
 - [OTLP and line protocol](other-formats.md)
 - [More writes than it can take, and a limit on memory that holds](overload.md)
+- [How does an overload end by itself, and a slow machine slow nobody else?](overloads-that-end.md)
 - [What becomes of a window that a recording rule cannot finish?](owed-windows.md)
 - [A pager for each of 30,000 teams](pager.md)
 - [Pages that did not arrive, and files that were refused](pages-that-did-not-arrive.md)

@@ -18,7 +18,10 @@ type watchedMachine struct {
 	scheduler.Idle
 	watching, saturated atomic.Bool
 	locks, locksByLog   atomic.Int64
+	delay               atomic.Int64
 }
+
+func (m *watchedMachine) Delay() time.Duration { return time.Duration(m.delay.Load()) }
 
 func (m *watchedMachine) Pressure() float64 {
 	if m.watching.Load() {

@@ -14,7 +14,7 @@ import (
 //   - One whose tenant's partitions have yet to record this intake's heartbeats waits unread, holding no memory.
 //   - One for a partition that has lagged for longer than a failover takes is refused, before it is sent anywhere.
 //
-// See journal/overloads-that-end.md.
+// A write of a surging tenant, or on an overloaded node, keeps its place. See journal/overloads-that-end.md.
 
 // longestFailover is the lag up to which a write is worth its place even so.
 const longestFailover = 3 * time.Second
@@ -50,7 +50,7 @@ func (in *Intake) awaitAside(ctx context.Context, j *job, r *request) error {
 }
 
 func (s *shedder) stall(lag time.Duration) error {
-	if s.intake.scheduler.StallWrite(&s.job.permit) || lag < longestFailover {
+	if turns := s.intake.scheduler; turns.MustKeepPlace(s.job.permit) || turns.StallWrite(&s.job.permit) || lag < longestFailover {
 		return nil
 	}
 	return limits.Refuse(limits.Unavailable, time.Second,

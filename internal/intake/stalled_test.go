@@ -131,3 +131,21 @@ func TestAWriteWhoseSenderLeftTheQueueIsNotDecoded(t *testing.T) {
 		require.ErrorContains(t, err, "went away")
 	})
 }
+
+func TestAnOverloadedNodeSendsASlowLeaderNoMoreThanItsWindow(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		unlucky, others := c.narrowTenants(60)
+		c.machine.delay.Store(int64(100 * time.Millisecond))
+		c.change(func() {
+			for p := range model.Partition(partitions) {
+				c.stalled[p] = c.Replicas(p)[0] == 2
+			}
+		})
+		var writing sync.WaitGroup
+		defer writing.Wait()
+		writing.Go(func() { c.stream(3*time.Second, append(unlucky, others...)...) })
+		time.Sleep(2500 * time.Millisecond)
+		stalled, _ := c.nodes[0].scheduler.StalledWrites().Load()
+		require.Zero(t, stalled)
+	})
+}

@@ -141,7 +141,7 @@ func (q *Queue) unblock(most int) {
 // join returns a waiter for a claim. If the Queue is too long, the waiter has its refusal already.
 func (q *Queue) join(f *flow, c Claim) *waiter {
 	q.arrivals++
-	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, surging: q.isSurging(f), position: -1, answer: make(chan error, 1)}
+	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, surging: q.isSurging(f), handicap: f.handicap(), position: -1, answer: make(chan error, 1)}
 	bounded := c.MaxWait > 0
 	if bounded && q.tooLong(f, c.MaxWaiting) {
 		q.markBackedUp(f)

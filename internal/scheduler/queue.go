@@ -128,11 +128,13 @@ type flow struct {
 
 type waiter struct {
 	Claim
-	flow     *flow
-	since    time.Duration
-	arrival  uint64
-	surging  bool // its flow was when it came
-	position int  // in the flow's waiters; -1 once it has an answer
+	flow    *flow
+	since   time.Duration
+	arrival uint64
+	// surging and handicap are its flow's when it came.
+	surging  bool
+	handicap time.Duration
+	position int // in the flow's waiters; -1 once it has an answer
 	answer   chan error
 	permit   Permit // set before a nil answer
 }

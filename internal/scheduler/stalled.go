@@ -14,6 +14,10 @@ func (s *Scheduler) StallWrite(p *Permit) bool {
 	return ok
 }
 
+// MustKeepPlace reports whether a write's place is what holds back an overload: this node is overloaded itself, or the write's
+// tenant is surging. More such writes under way would only slow their leader further.
+func (s *Scheduler) MustKeepPlace(p Permit) bool { return p.surging || s.Overloaded() }
+
 // ManyWritesAreStalled reports whether they hold a quarter of their room, which is half of what one tenant may.
 func (s *Scheduler) ManyWritesAreStalled() bool {
 	used := s.stalled.used.Load()

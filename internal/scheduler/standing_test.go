@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,16 +18,22 @@ import (
 type outcome struct {
 	at, waited time.Duration
 	stored     bool
+	tenant     string
 }
 
 // offer has 30,000 tenants take turns to write, as an intake would have it. The queue can serve 200 writes a second.
-func offer(t *testing.T, s *scheduler.Scheduler, perSecond int, length time.Duration) (outcomes []outcome) {
+func offer(t *testing.T, s *scheduler.Scheduler, perSecond int, length time.Duration) []outcome {
+	return offerOf(t, s, perSecond, length, func(i int) string { return strconv.Itoa(i % 30_000) })
+}
+
+func offerOf(t *testing.T, s *scheduler.Scheduler, perSecond int, length time.Duration, tenantOf func(int) string) (outcomes []outcome) {
 	var mu sync.Mutex
 	var writes sync.WaitGroup
 	began := time.Now()
 	for i := 0; time.Since(began) < length; i++ {
 		writes.Go(func() {
-			tenant, o := strconv.Itoa(i%30_000), outcome{at: time.Since(began)}
+			tenant := tenantOf(i)
+			o := outcome{at: time.Since(began), tenant: tenant}
 			if !s.Writes().Overloaded(scheduler.Flow{Tenant: tenant}) {
 				if permit, err := s.AdmitWrite(t.Context(), tenant, false, writeBytes); err == nil {
 					o.stored = true
@@ -78,5 +85,26 @@ func TestABurstIsServedInFull(t *testing.T) {
 		for _, o := range offer(t, s, 7000, time.Second/10) {
 			require.True(t, o.stored)
 		}
+	})
+}
+
+// The large tenants have sent as much for so long that it is their usual rate.
+func TestAStandingQueueTurnsAwayTheLargeTenantsAndNotTheSmall(t *testing.T) {
+	withPlaces(t, func(t *testing.T, s *scheduler.Scheduler) {
+		tenantOf := func(i int) string {
+			if i%5 == 0 {
+				return strconv.Itoa(i % 30_000)
+			}
+			return "large-" + strconv.Itoa(i%31)
+		}
+		offerOf(t, s, 180, time.Minute, tenantOf)
+		refused := map[bool]int{}
+		for _, o := range offerOf(t, s, 300, time.Minute, tenantOf) {
+			if !o.stored && o.waited == 0 {
+				refused[strings.HasPrefix(o.tenant, "large")]++
+			}
+		}
+		require.Greater(t, refused[true], 4000)
+		require.Zero(t, refused[false])
 	})
 }

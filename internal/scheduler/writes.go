@@ -100,11 +100,16 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 // later, the more its tenant has lately used. So a backlog delays all tenants about equally, whatever their size, but if
 // some writes must be refused, they are those of the tenants that use the most.
 func writeOrder(q *Queue, f *flow) float64 {
-	order := f.waiters[0].since.Seconds() + delayPerTenfold.Seconds()*math.Log10(1+f.recent/seldom)
+	order := (f.waiters[0].since + f.handicap()).Seconds()
 	if !q.isSurging(f) {
 		order -= time.Hour.Seconds()
 	}
 	return order
+}
+
+// handicap is how much later the flow's writes count as having come.
+func (f *flow) handicap() time.Duration {
+	return time.Duration(float64(delayPerTenfold) * math.Log10(1+f.recent/seldom))
 }
 
 // hasSettledWriters reports whether other tenants are writing at about their usual rates. After a start or an outage
