@@ -23,30 +23,85 @@ const maxFrameBytes = 64 << 20
 
 var errBroken = errors.New("the source's stream broke off; its log may say why")
 
-// readToEndMarker reads a query whose answer has begun as a stream. A stream has no end marker, and a proxy can make one that
-// broke off between two frames look whole. But a server answers a request's queries in order. So the query is sent again,
-// followed by one for the first point of this answer, and is whole once the answer to that begins.
-func (r Remote) readToEndMarker(ctx context.Context, begun io.ReadCloser, q *prompb.Query, yield func(*promql.Series) error) error {
-	span := Span{q.StartTimestampMs, q.EndTimestampMs}
-	var marker *prompb.Query
-	_, err := readFrames(begun, span, func(s *promql.Series) error {
-		if stopAtAPoint(s) != nil {
-			marker = queryForAPoint(q, s)
+// A stream has no end marker, and a proxy can make one that broke off between two frames look whole. But a server answers a
+// request's queries in order. So each query is followed by one for a point that is known to exist, and is whole once the
+// answer to that begins.
+
+// An endMarker is shared by the reads of one selection, which follow one another.
+type endMarker struct {
+	// query is for the newest point that is known, which is the last to expire. It is nil until the server has streamed one.
+	query *prompb.Query
+	// recent is where a point is most likely. It is nil once it has been tried.
+	recent *prompb.Query
+}
+
+func newEndMarker(sel Selection) *endMarker {
+	return &endMarker{recent: &prompb.Query{StartTimestampMs: max(sel.MinT, sel.MaxT-partMillis), EndTimestampMs: sel.MaxT, Matchers: wireMatchers(sel)}}
+}
+
+// note takes a series of a query's answer, and returns what stopAtAPoint does.
+func (m *endMarker) note(q *prompb.Query, s *promql.Series) error {
+	found := stopAtAPoint(s)
+	if found != nil {
+		if point := queryForAPoint(q, s); m.query == nil || m.query.EndTimestampMs < point.EndTimestampMs {
+			m.query = point
 		}
-		return stopAtAPoint(s)
-	})
-	if _ = begun.Close(); marker == nil {
-		return err
 	}
-	response, err := r.ask(ctx, q, marker)
+	return found
+}
+
+// findEndMarker reads an answer up to its first point, and closes it. If there is none, it tries the recent points.
+func (r Remote) findEndMarker(ctx context.Context, begun io.ReadCloser, q *prompb.Query) error {
+	_, err := readFrames(begun, spanOf(q), func(s *promql.Series) error { return r.end.note(q, s) })
+	if _ = begun.Close(); errors.Is(err, errFound) {
+		return nil
+	}
+	if recent := r.end.recent; err == nil && recent != nil {
+		r.end.recent = nil
+		// This only saves requests, so its failure is none of the read's.
+		if response, err := r.ask(ctx, asStream, recent); err == nil {
+			_ = r.findEndMarker(ctx, response.Body, recent)
+		}
+	}
+	return err
+}
+
+func (r Remote) readToEndMarker(ctx context.Context, q *prompb.Query, yield func(*promql.Series) error) error {
+	response, err := r.ask(ctx, asStream, q, r.end.query)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if marked, err := readFrames(response.Body, span, yield); marked || err != nil {
+	noted := false
+	marked, err := readFrames(response.Body, spanOf(q), func(s *promql.Series) error {
+		noted = noted || r.end.note(q, s) != nil
+		return yield(s)
+	})
+	if marked || err != nil {
 		return err
 	}
 	return errBroken
+}
+
+func spanOf(q *prompb.Query) Span { return Span{q.StartTimestampMs, q.EndTimestampMs} }
+
+// confirmEmpty reads a query whose stream had no point, while no end marker is known. It asks for samples,
+// which come in one block that knows its length.
+func (r Remote) confirmEmpty(ctx context.Context, q *prompb.Query, yield func(*promql.Series) error) error {
+	response, err := r.ask(ctx, asSamples, q)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	span := spanOf(q)
+	if !isStream(response) {
+		return readSamples(response.Body, span, yield)
+	}
+	// A server that can only stream must at least be empty twice.
+	if _, err = readFrames(response.Body, span, stopAtAPoint); errors.Is(err, errFound) {
+		return errBroken
+	}
+	return err
 }
 
 // queryForAPoint narrows a query to the metric and the time of one of its series' points.
