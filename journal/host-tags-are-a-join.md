@@ -79,3 +79,20 @@ So a node keeps what is over ten minutes old, reads only the rest, and starts ag
 Queries with host tags bypass the result cache and the batches of rules. A tenant without keys looks at an empty list.
 
 The join brings back [T1480](bugs/t1480-the-end-of-expected-tags-doubled-a-sum.md), for Agents that set `expected_tags_duration`. We saw that only after the design was chosen.
+
+## What a second tester found
+
+On a real node, 18 kinds of expression, reads of three tenants at once, listings, a range query, an export with a matcher and the removal of a host's tags were all right.
+Three things were not ([U311](bugs/u311-series-outlived-their-hosts-tags.md)), for one reason: a series' tags are now in other series, and each tool that moves or removes points must know that.
+
+| What parted a series from its tags | The fix |
+|---|---|
+| An export and its import carried the announcements, but not the catalog's keys | The intake notes the keys of announcements that come as backfill |
+| A retention rule for all but some metrics deleted the announcements of those that stayed | A rule spares them, unless it names their metric |
+| After the restore of a backup that was about a day old, the announcements ran out before the Agents' next ones | The restore repeats each host's last one |
+
+For the last, a longer reach would multiply the cold read of 130 ms, and still have an end. A note of the gap in the catalog would need a new format, and a second read in each query near it. Both lost on paper.
+The repeat is a point that no Agent sent, but it says only what 0.4.0's catalog said: the last tags hold until the next.
+
+A deletion that matches the announcements still takes them, since whoever deletes everything means the hosts' names too. A Telegraf series with a Datadog host's name gets that host's tags, as documented.
+An import does not note the keys for which a series, and no host, has several values. Those come with the Agent's next flush. A query node that is cut off from the catalog was not tried.

@@ -47,7 +47,10 @@ type sender struct {
 func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, expired int64) error {
 	s := sender{to: r.to.As(t.ID), reach: r.reaches[t.ID], lost: &r.lostBlocks, waiting: r.how.Waiting, expired: expired, mayPutOff: r.isFirstRound}
 	s.moveOldest()
-	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
+	err := each(func(ls model.Labels, samples *shard.Samples) error {
+		r.noteAnnouncement(t.ID, ls, samples)
+		return s.add(ctx, ls, samples)
+	})
 	if !isOutage(err) && !errors.Is(err, errPutOff) {
 		err = errors.Join(err, s.flush(ctx))
 		err = errors.Join(err, s.receipt.Shortfall())

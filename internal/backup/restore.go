@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -85,6 +86,8 @@ type restore struct {
 	reaches map[string]reach
 	// putOff has the tenants that the first round leaves to the second. See rounds.go.
 	putOff map[string]bool
+	// announced has the last announcement of each tenant's Datadog hosts. See hosttags.go.
+	announced map[string]map[string]hosttags.Announcement
 	// points counts each tenant's that have been stored.
 	points map[string]int64
 	// tooOld counts each tenant's points that are beyond that.
@@ -281,6 +284,9 @@ func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	if err := r.goOn(r.restoreMark(ctx, t), "the mark on the answers of tenant %s, which lack what a recovery has lost", t.ID); err != nil {
+		return err
+	}
+	if err := r.goOn(r.repeatAnnouncements(ctx, t.ID), "the tags of the Datadog hosts of tenant %s, until each announces them", t.ID); err != nil {
 		return err
 	}
 	// The silences must be in place before any rule can fire.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/query/hosttags"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -16,6 +17,7 @@ var errPutOff = errors.New("the tenant's points are left to the second round")
 
 // loadPoints replays the partitions, and finishes the tenants that are whole after the first round.
 func (r *restore) loadPoints(ctx context.Context, partitions int, progress Progress) error {
+	r.announced = map[string]map[string]hosttags.Announcement{}
 	r.putOff, r.isFirstRound = map[string]bool{}, len(r.tenants) > 1
 	if err := r.replayAll(ctx, partitions, progress); err != nil || len(r.putOff) == 0 {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -107,6 +108,32 @@ func (in *Intake) noteRepeated(ctx context.Context, keys []string, r *request) e
 		return nil
 	}
 	return unstoredTags(err)
+}
+
+// noteImported must precede the storing of announcements that were exported from another tenant, or no query would read them.
+func (in *Intake) noteImported(ctx context.Context, batch []model.Series, r *request) error {
+	var keys tenant.TagKeys
+	for i := range batch {
+		if string(batch[i].Labels.Get(model.MetricName)) != model.HostInfoMetric {
+			continue
+		}
+		for name, value := range batch[i].Labels.All() {
+			if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && decode.MayBeHostTag(key, r.tenant.Settings.HAReplicaLabel) {
+				if keys.OfHosts = append(keys.OfHosts, key); slices.Contains(value, ',') {
+					keys.Repeated = append(keys.Repeated, key)
+				}
+			}
+		}
+	}
+	if keys.Len() == 0 {
+		return nil
+	}
+	if in.version().WritesV10() {
+		return decode.Invalid(errors.New("the tags of Datadog's hosts cannot be joined until the upgrade is finalized; run `tidemark upgrade finalize`"))
+	}
+	r.Task.StepAside()
+	r.Task = nil
+	return unstoredTags(in.noteKeys(ctx, r.tenant, keys))
 }
 
 // unstoredTags returns what to tell the sender of an error, which may be nil.

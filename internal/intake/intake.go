@@ -256,6 +256,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if err == nil && len(j.builder.RepeatedKeys) > 0 {
 		err = in.noteRepeated(ctx, j.builder.RepeatedKeys, r)
 	}
+	if err == nil && r.Backfill && !r.Verbatim { // A restore brings the keys with its tenant.
+		err = in.noteImported(ctx, j.builder.Series, r)
+	}
 	if err != nil {
 		return Written{}, err
 	}

@@ -104,8 +104,12 @@ func (s *Settings) LabelsInRules() []string {
 
 // SparingHosts returns selectors for the series of another that cannot have a tag from their host which the selector
 // rules out. They are for a retention rule that is older than the tag: {env!="prod"} must not take a host's series for
-// being stored without env.
+// being stored without env. Unless it names them, it also spares the announcements, which the series that stay need.
 func (k TagKeys) SparingHosts(selector []*labels.Matcher) [][]*labels.Matcher {
+	namesMetric := func(m *labels.Matcher) bool { return m.Name == model.MetricName && m.Type == labels.MatchEqual }
+	if len(k.OfHosts) > 0 && !slices.ContainsFunc(selector, namesMetric) {
+		selector = append(slices.Clip(selector), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricName, model.HostInfoMetric))
+	}
 	tagged := slices.Clone(selector)
 	for _, m := range selector {
 		if k.IsOfHosts(m.Name) && m.Matches("") {

@@ -25,4 +25,14 @@ That fix was undone. The doubling came back when [host tags became a join](../ho
 It is the other side of [T1323](t1323-host-tags-merge-two-series.md). `queue{env="prod"}` has a point, and a second later `queue` has its first, on a host with `env:prod`.
 In one history the Agent has stopped adding the tag, and the sum is 50. In the other a second program has started, and the sum is 100. The points up to then are the same.
 
+Those two histories rule out a fix that looks only at the two series. They do not rule out every fix, so this is no limit. A second tester weighed these, on paper:
+
+| Option | What stands against it |
+|---|---|
+| End `queue{env="prod"}` with a stale marker when `queue` begins | It guesses. In the second history the sum lacks the first program until its next point. The intake would also need each host's tags again. |
+| Store every host's series with its tags again | T1323, for all hosts |
+| Let the Agent's own `datadog.agent.running` tell. It should have the host's tags exactly while the Agent adds them, so a host for which it has them all could be stored with its tags, as 0.4.0 did | It guesses nothing, and renames nothing. But an Agent in a container gives that series further tags of its own, so only a comparison with the whole announcement tells, which the intake does not have. Such hosts would get [U400](u400-tags-that-are-stored-in-series.md). It needs a real Agent to test with. |
+
+The last is the one to build.
+
 `TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` is marked as expected to fail.

@@ -16,6 +16,11 @@ These are [T1323](t1323-host-tags-merge-two-series.md), [T1184](t1184-a-change-o
 A stored `queue{env="prod"}` may have come from a program that sends the tag, or from one that does not. To keep the two apart, one must get other labels, and an upgrade must rename nothing.
 A host leaves this state at its next change of tags, unless a drop rule, a retention rule or a token names one of them.
 
+A second tester found no fix for the merging that neither renames nor guesses. Take a host whose stored `queue{env="prod"}` has come from one program. In one history that program sends the tag, and in the other it does not.
+The stored points are the same. Now both programs send, in one flush. The stored name must go on with the first program's values, and nothing says which those are.
+A mark on each series, of how its last point came, would tell for series that write before the second program begins. It would be state for each series that outlasts leaders and restores, and a name would again depend on the order of writes.
+The doubling at a change of tags has no such pair of histories, so the bug stays open.
+
 ## The test
 
 `TestTagsThatAreStoredInAHostsSeriesMergeNoneOfThem` in `test/cluster` is marked as expected to fail.

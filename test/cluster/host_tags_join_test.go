@@ -204,3 +204,33 @@ func TestAPathOfDatadogsThatIsNotServedSaysWhatToDo(t *testing.T) {
 		require.Contains(t, a.body, advice)
 	}
 }
+
+func TestHostsKeepTheirTagsAfterTheRestoreOfAnOldBackup(t *testing.T) {
+	t.Parallel()
+	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	source, d := datadogTeam{t: t, url: from.URL, headers: []string{"X-Tidemark-Backfill", "true"}}, datadogTeam{t: t, url: to.URL}
+	// These run out in four minutes, or have done so.
+	now := time.Now().Unix()
+	lines := fmt.Sprintf("datadog_host,hostname=a,tag_env=prod info=1 %d\ndatadog_host,hostname=moved,tag_env=prod info=1 %[1]d\n"+
+		"datadog_host,hostname=gone,tag_env=prod info=1 %d", now-24*3600+240, now-25*3600)
+	require.Equal(t, http.StatusNoContent, source.settled("POST", "/write?precision=s", lines).status)
+	shell{node: from}.run(t, "backup "+folder, 0)
+	d.announce("moved", "env:test")
+	shell{node: to}.run(t, "restore "+folder, 0)
+	for _, host := range []string{"a", "moved", "gone"} {
+		d.flush(host, now+300)
+	}
+	require.Equal(t, map[string]string{"[env:prod host:a]": "50", "[env:test host:moved]": "50", "[host:gone]": "50"}, d.ask("sum by (env, host) (queue)", now+300))
+}
+
+func TestAnExportAndItsImportKeepTheHostsTags(t *testing.T) {
+	t.Parallel()
+	n, folder := start(t, 1).Nodes[0], t.TempDir()
+	source, now := datadogTeam{t: t, url: n.URL}, time.Now().Unix()
+	source.announce("a", "env:prod", "role:db", "role:web")
+	source.flush("a", now)
+	shell{node: n}.run(t, fmt.Sprintf("export --start %d %s", now-60, folder), 0)
+	shell{node: n}.run(t, "import --tenant copy "+folder, 0)
+	d := datadogTeam{t, n.URL, []string{"X-Scope-OrgID", "copy"}}
+	require.Equal(t, map[string]string{"[env:prod]": "50"}, d.ask(`sum by (env) (queue{role="db"})`, now))
+}

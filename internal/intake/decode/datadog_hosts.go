@@ -79,15 +79,18 @@ func (a *Announcement) describe(rules *Rules) {
 	a.Info = model.FromStrings(info...)
 }
 
-// splitHostTags leaves out the tags that would give a series another meaning.
+// MayBeHostTag is false for a key that would give a series another meaning.
+func MayBeHostTag(key, replicaLabel string) bool {
+	return key != "" && len(key) <= maxHostTagBytes && !strings.HasPrefix(key, "__") && key != replicaLabel && key != model.HostLabel
+}
+
 func splitHostTags(tags []string, rules *Rules) (pairs []pair) {
 	for _, tag := range tags {
 		spelt := []byte(tag)
 		if rules.NormalizeDatadog {
 			spelt = normalizeTag(spelt)
 		}
-		p := splitTag(spelt)
-		if name := string(p.name); name != "" && !strings.HasPrefix(name, "__") && name != rules.ReplicaLabel && name != model.HostLabel {
+		if p := splitTag(spelt); MayBeHostTag(string(p.name), rules.ReplicaLabel) {
 			pairs = append(pairs, p)
 		}
 	}
