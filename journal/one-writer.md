@@ -60,10 +60,42 @@ A leader keeps 4 bytes for each series of those two formats, and none for remote
 - With twelve workers, one's retry was taken for a mirror of another, and opened the lock.
 - The decoder refuses the second of two spellings in one request. A relay that changed their order mixed the series without the leader seeing both, and no answer warned. That refusal is now noted too.
 
+## What a second tester found
+
+Ordinary senders were played against a real node and against the last release, 60 requests each. All OTLP cases had `otlp_promote_resource_attributes` and one `service.instance.id`. The last release refused nothing.
+
+| Sender | Refused | After the fix |
+|---|---|---|
+| A counter through two gateways that add different attributes | 0 | 0 |
+| The same, and the process restarts once | 20: every second request from then on | 0 |
+| A summary through two gateways | 28 | 0 |
+| A crash loop whose process IDs are 7 and 8 by turns | 32 | 0 |
+| The same with a gauge that has no start time | 32 | 32 |
+| A histogram with a falling `_sum`, through two gateways | 28 | 28 |
+| A crash loop with new IDs; a deployment, its rollback and a second try; an up-down counter through two gateways; line protocol by `db`, `rp` and `bucket` in turn | 0 | 0 |
+| Datadog's tags in any order, and service checks (40 requests) | 0 | 0 |
+| A Datadog gauge that repeats `Env:Prod` in every second request (40) | 18 | 18 |
+| Two workers, which must be refused | 28 | 28 |
+
+The first and the third of those faults ([U310](bugs/u310-a-restart-was-taken-for-a-second-writer.md)) have one cause: the leader had to guess a restart, which OTLP states. A point's start time now travels with its variant, and a writer whose start is after its own last point is new to the series. The other ways lost on paper:
+
+| Option | Why not |
+|---|---|
+| A counter below its writer's own last value has restarted | A bucket that was 0 shows no such fall, and is then locked for good. It does nothing for gauges. |
+| Hash the start time into the variant | A sender whose start moves with each point would never return, and so mix unseen. Every restart of a fleet would begin a contest for each series. |
+| Equal start times mean one process | Forked workers inherit theirs. |
+
+The start time adds six bytes to each run of a forwarded batch, and breaks the runs of a sender that has a start time for each series. `writers_restarts_test.go` draws restarts behind gateways, crash loops, and writers at once with four kinds of start time.
+
+The three rows that stay get a 400 that names the way on, or are no Agent's doing. OTLP asks senders to leave out a sum that can fall.
+
+Over 2,000 malformed writes, of nine routes and seven encodings, got as many of each status as from the last release. Only service checks differed, which are now read.
+
 ## What is left
 
 - The first three switches stay mixed, and three more after each failover. Two senders that stop before one is refused cannot be told from a deployment, its rollback and a second try, and get no warning.
 - Turns that are over five minutes apart are not noticed. Neither is an OTLP gauge's history that arrives after all of the other sender's, since a predecessor that fills in its own gaps looks the same.
+- Two writers whose start times are always just before each point look like restarts, and are not noticed.
 - A sender that takes turns with a successor, and is then rolled back to within five minutes, loses two writes to the lock.
 - The refusal's text misses a difference one time in 64, and then gives general advice.
-- Datadog's formats and remote write have no variants.
+- Remote write and backfill have no variants.

@@ -29,7 +29,7 @@ type sorter struct {
 
 	// variants is beside sorted, and ofPieces beside pieces. Both are empty unless sortWithVariants was called.
 	variants variant.List
-	ofPieces []variant.Variant
+	ofPieces []variant.Stream
 }
 
 // A piece stands for some of the points of one series that go to one partition. It does not hold them, since a
@@ -131,7 +131,7 @@ func (s *sorter) mixVariants(at int, parts []model.Series, first int32) {
 	if next == 0 {
 		return
 	}
-	var floats, histograms []variant.Variant
+	var floats, histograms []variant.Stream
 	for i, more := first, true; more; i, more = s.pieces[i].next, s.pieces[i].next != 0 {
 		floats = append(floats, slices.Repeat(s.ofPieces[i:i+1], len(parts[i].Points))...)
 		histograms = append(histograms, slices.Repeat(s.ofPieces[i:i+1], len(parts[i].Histograms))...)

@@ -98,6 +98,8 @@ type writerHistory struct {
 	sendings []sending
 	// value gives the height of a writer's counter.
 	value func(written) float64
+	// startOf, unless nil, gives a point's start time.
+	startOf func(written) int64
 	// failsOver has the leaders change once.
 	failsOver bool
 	accepted  []written
@@ -149,7 +151,11 @@ func (h *writerHistory) send(s sending) response {
 		query += fmt.Sprint("&bucket=b", s.points[0].writer)
 	}
 	for _, p := range s.points {
-		spelled = append(spelled, spell(p.writer, h.began+p.t, h.value(p)))
+		point := spell(p.writer, h.began+p.t, h.value(p))
+		if h.startOf != nil {
+			point = strings.Replace(point, `"timeUnixNano"`, fmt.Sprintf(`"startTimeUnixNano": "%d", "timeUnixNano"`, (h.began+h.startOf(p))*1e6), 1)
+		}
+		spelled = append(spelled, point)
 	}
 	body := strings.Join(spelled, "\n")
 	if h.otlp != nil {

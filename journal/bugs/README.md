@@ -684,6 +684,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U101: answers were complete without the points that a bucket had not sealed](u101-a-restored-bucket-answered-as-complete.md)
 - [U103: answers were complete after a lost block was given up](u103-answers-were-complete-without-a-block.md)
 - [U200: a restore of ten times a node's room makes it refuse some live writes **(open)**](u200-a-very-large-restore-refuses-some-live-writes.md)
+- [U312: an import that exited with 0 was short, or merged two series](u312-an-import-was-short-or-merged.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -986,6 +987,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U14: a stray brace or curly quotes made a silence mute every alert](u14-stray-brace-in-a-silence.md)
 - [U300: two different metrics became one series under default settings](u300-two-names-of-one-series.md)
 - [U301: two equal Datadog counts of one second counted once, and nobody was told](u301-equal-datadog-counts-gave-no-warning.md)
+- [U310: a restart was taken for a second writer](u310-a-restart-was-taken-for-a-second-writer.md)
+- [U311: a Datadog host's series outlived its tags](u311-series-outlived-their-hosts-tags.md)
 - [U400: a host whose series are stored with its tags keeps the faults of that **(open)**](u400-tags-that-are-stored-in-series.md)
 - [U401: a matcher missed a Datadog tag that has several values](u401-a-tag-with-several-values.md)
 - [U402: two releases of Datadog's Agent got a bare 404](u402-datadogs-version-3-got-a-bare-404.md)

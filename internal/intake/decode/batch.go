@@ -115,8 +115,8 @@ type Builder struct {
 
 	exemplarPairs []pair
 
-	// variant is given to each series that is kept.
-	variant variant.Variant
+	// stream is given to each series that is kept.
+	stream variant.Stream
 
 	open    pendingSeries
 	symbols [][]byte
@@ -515,7 +515,7 @@ func (b *Builder) keep(start int) {
 		b.Newest = max(b.Newest, h.T)
 	}
 	if len(s.Points)+len(s.Histograms) > 0 {
-		variant.Attach(&s, b.variant)
+		variant.Attach(&s, b.stream)
 		b.Series = append(codec.Double(b.Series, 1), s)
 		b.Points = b.Points + len(s.Points)
 		b.Histograms = b.Histograms + len(s.Histograms)

@@ -35,8 +35,8 @@ func (s *datadogSeries) spell(text []byte, normalize func([]byte) []byte) []byte
 
 // setVariant lets a leader see that two spellings take turns in one gauge. Deltas add up, and need none.
 func (s *datadogSeries) setVariant(kind model.MetricType) {
-	if s.b.variant = 0; s.b.rules.NormalizeDatadog && kind == model.TypeGauge {
-		s.b.variant, s.b.HasVariants = variant.New(variant.Gauge, &variant.Parts{variant.Name: s.spelling}), true
+	if s.b.stream.Variant = 0; s.b.rules.NormalizeDatadog && kind == model.TypeGauge {
+		s.b.stream.Variant, s.b.HasVariants = variant.New(variant.Gauge, &variant.Parts{variant.Name: s.spelling}), true
 	}
 }
 

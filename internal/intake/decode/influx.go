@@ -212,9 +212,9 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 
 // noteMeasurement sets the variant of a line's series. Their names say all but where the measurement ends.
 func (l *line) noteMeasurement(measurement []byte, b *Builder) {
-	if length := uint64(len(measurement)); length != l.dropped[variant.Name] || b.variant == 0 {
+	if length := uint64(len(measurement)); length != l.dropped[variant.Name] || b.stream.Variant == 0 {
 		l.dropped[variant.Name] = length
-		b.variant = variant.New(variant.Untyped, &l.dropped)
+		b.stream.Variant = variant.New(variant.Untyped, &l.dropped)
 	}
 }
 

@@ -39,6 +39,6 @@ func TestWhatOldLabelsHideIsInTheVariant(t *testing.T) {
 		a, b := seriesOf("a"), seriesOf("b")
 		require.Equal(t, a.Labels, b.Labels)
 		require.Equal(t, variant.Of(a), variant.Of(seriesOf("a")))
-		require.Equal(t, []variant.Part{variant.Resource}, variant.Differences(variant.Of(a), variant.Of(b)), "%+v", translation.Strategy)
+		require.Equal(t, []variant.Part{variant.Resource}, variant.Differences(variant.Of(a).Variant, variant.Of(b).Variant), "%+v", translation.Strategy)
 	}
 }

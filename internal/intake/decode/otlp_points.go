@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 )
@@ -46,7 +47,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 	sortPairs(d.point.pairs)
 	d.names.labels(&d.point)
 	d.keepApart()
-	d.setVariant()
+	d.setVariant(d.dropped.kind)
 	return cmp.Or(f.err, d.b.err)
 }
 
@@ -205,6 +206,7 @@ func (d *otlpDecoder) summaryPoint(message []byte) error {
 	})
 	d.float("_count", nil, 0, float64(total.count))
 	d.float("_sum", nil, 0, total.sum)
+	d.setVariant(variant.Gauge) // Quantiles rise and fall.
 	label := []byte("quantile")
 	return cmp.Or(err, each(message, 6, func(quantile []byte) error {
 		var q, v float64

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/intake/variant"
 )
 
 // infoInterval is the longest time between two points of target_info, while its resource has points. It is half of
@@ -72,7 +74,7 @@ func (d *otlpDecoder) addTargetInfo() {
 	if len(d.infoTimes) == 0 {
 		return
 	}
-	d.b.variant = 0 // It has all attributes.
+	d.b.stream = variant.Stream{} // It has all attributes.
 	d.b.Label(metricName, targetInfo)
 	for _, p := range d.info.pairs {
 		d.b.Label(p.name, p.value)

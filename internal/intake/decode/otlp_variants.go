@@ -44,7 +44,7 @@ func hashUnlessEmpty(text []byte) uint64 {
 }
 
 func (d *otlpDecoder) noteMetric(about *model.Metadata, kind uint64) {
-	d.b.variant = 0
+	d.b.stream = variant.Stream{}
 	d.dropped.metric, d.dropped.kind = hashUnlessEmpty(about.Unit)+kind, variant.Counter
 	if about.Type == model.TypeGauge {
 		d.dropped.kind = variant.Gauge
@@ -52,19 +52,23 @@ func (d *otlpDecoder) noteMetric(about *model.Metadata, kind uint64) {
 }
 
 // setVariant is called for each point, once its attributes are known.
-func (d *otlpDecoder) setVariant() {
+func (d *otlpDecoder) setVariant(kind variant.Kind) {
 	if d.delta {
 		return
 	}
+	// Some senders repeat each point's own time as its start, which says nothing.
+	if d.b.stream.Start = int64(d.origin.Start / 1e6); d.b.stream.Start >= d.t {
+		d.b.stream.Start = 0
+	}
 	resource := d.dropped.pid + d.hidden
 	// Gateways may give one sender's points different attributes. A gauge could not show that it is still one thing.
-	if d.dropped.kind == variant.Counter {
+	if kind == variant.Counter {
 		resource += d.dropped.unpromoted
 	}
 	name := d.dropped.metric + d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling
 	// A metric's points mostly have one variant.
-	if last := &d.dropped.last; d.b.variant == 0 || name != last[variant.Name] || resource != last[variant.Resource] {
+	if last := &d.dropped.last; d.b.stream.Kind() != kind || name != last[variant.Name] || resource != last[variant.Resource] {
 		*last = variant.Parts{variant.Name: name, variant.Scope: d.dropped.scope, variant.Version: d.dropped.version, variant.Resource: resource}
-		d.b.variant = variant.New(d.dropped.kind, last)
+		d.b.stream.Variant = variant.New(kind, last)
 	}
 }

@@ -92,7 +92,7 @@ func (b *Builder) plainSeries(shared *sharedLabels, own []pair, point model.Poin
 		labels, copied = model.AppendLabel(append(labels, shared.encoded[copied:end]...), own[i].name, own[i].value), end
 	}
 	b.keepPlain(append(labels, shared.encoded[copied:]...), point)
-	variant.Attach(&b.Series[len(b.Series)-1], b.variant)
+	variant.Attach(&b.Series[len(b.Series)-1], b.stream)
 	return true
 }
 

@@ -63,7 +63,7 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 		i := c.Position
 		keep, refused := h.judge.Decide(variant.Case{
 			Key:  variant.Key{Partition: replica.ID(), Series: p.Series[i].ID},
-			Sent: &p.Series[i], Variant: s.variants.Series[i], Mixed: s.variants.Mixed[i],
+			Sent: &p.Series[i], Stream: s.variants.Series[i], Mixed: s.variants.Mixed[i],
 			IsNew: c.IsNew, Kept: c.Kept, Newest: c.Newest, Term: s.term, Now: h.cfg.Clock.Mono(),
 		})
 		if refused != nil {

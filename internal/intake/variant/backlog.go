@@ -18,7 +18,7 @@ type backlog struct {
 // doubts reports whether a run must be compared with the shard, and returns the earlier points of its variant. A gauge
 // is never doubted: a predecessor that fills in its own gaps would look the same.
 func (c *contest) doubts(r run, points []point) (earlier []model.Point, doubted bool) {
-	if r.ends || r.variant.kind() == Gauge || r.first.t >= c.present().since || c.find(r.variant) >= 0 {
+	if r.ends || r.variant.Kind() == Gauge || r.first.t >= c.present().since || c.find(r.variant) >= 0 {
 		return nil, false
 	}
 	if c.backlog.id == r.variant.ID() {
@@ -51,7 +51,7 @@ func (r *Refusal) Interleaves(own, stored []model.Point) bool {
 		if len(stored) > 0 && stored[0].T < after.T && after.T-before.T <= window {
 			between := sample{stored[0].T, stored[0].V}
 			gaps++
-			differs = differs || differ(r.Rival.kind(), sample{before.T, before.V}, between) || differ(r.Rival.kind(), between, sample{after.T, after.V})
+			differs = differs || differ(r.Rival.Kind(), sample{before.T, before.V}, between) || differ(r.Rival.Kind(), between, sample{after.T, after.V})
 		}
 	}
 	return gaps >= gapsToRefuse && differs

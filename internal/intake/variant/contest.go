@@ -27,6 +27,7 @@ type sample struct {
 // A run is consecutive points that one variant sends for one series in one request.
 type run struct {
 	variant     Variant
+	start       int64
 	first, last sample
 	// ends says that all are stale markers.
 	ends bool
@@ -98,6 +99,12 @@ func (c *contest) admit(r run) bool {
 	i := c.find(r.variant)
 	if i >= 0 {
 		c.writers[i].variant = r.variant
+	}
+	// After a restart, neither a writer's return nor the fall of its counter shows that another runs beside it.
+	if restarted := i >= 0 && r.start > c.writers[i].last.t && !r.ends; restarted && i == 0 {
+		c.present().since, c.present().anchor = r.first.t, r.first
+	} else if restarted && !c.locked {
+		c.writers, i = slices.Delete(c.writers, i, i+1), -1
 	}
 	if i == 0 {
 		c.store(r)
@@ -181,9 +188,9 @@ func (c *contest) admitRival(i int, r run) bool {
 // that is ahead, since one that lags may only be a mirror.
 func (c *contest) switchTo(i int, r run, returns bool) bool {
 	former := c.present().last
-	differs := differ(r.variant.kind(), former, r.first)
+	differs := differ(r.variant.Kind(), former, r.first)
 	if anchor := &c.present().anchor; anchor.t <= r.first.t {
-		differs = differs || differ(r.variant.kind(), *anchor, r.first)
+		differs = differs || differ(r.variant.Kind(), *anchor, r.first)
 		*anchor = former
 	}
 	copy(c.changes[:], c.changes[1:])

@@ -57,10 +57,10 @@ func NewJudge(most int) *Judge { return &Judge{most: most, contests: map[Key]ent
 // A Case is what one request has for a series that may not have had its variant.
 type Case struct {
 	Key Key
-	// Sent has the points. Variant is theirs, unless Mixed has one for each, as in a List.
-	Sent    *model.Series
-	Variant Variant
-	Mixed   []Variant
+	// Sent has the points. Stream is theirs, unless Mixed has one for each, as in a List.
+	Sent   *model.Series
+	Stream Stream
+	Mixed  []Stream
 	// IsNew says that the series is yet to be created. Otherwise Kept is what the last Decide has returned for it, or 0,
 	// and none of its points is after Newest.
 	IsNew  bool
@@ -96,7 +96,7 @@ func (j *Judge) Decide(c Case) (keep uint32, _ *Refusal) {
 	if c.Kept == 0 && !c.IsNew && *born>>32 == c.Key.Series.Lo>>32 {
 		c.Kept = uint32(*born)
 	}
-	e, keep := j.contests[c.Key], c.Variant.ID()
+	e, keep := j.contests[c.Key], c.Stream.ID()
 	if e.contest != nil && e.term != c.Term {
 		delete(j.contests, c.Key)
 		e.contest = nil
@@ -209,6 +209,7 @@ func (e entry) worth() int {
 type point struct {
 	sample
 	variant  Variant
+	start    int64
 	position int
 	stale    bool
 }
@@ -216,13 +217,13 @@ type point struct {
 func sortedPoints(c *Case) []point {
 	points := make([]point, 0, len(c.Sent.Points)+len(c.Sent.Histograms))
 	for _, p := range c.Sent.Points {
-		points = append(points, point{sample{p.T, p.V}, c.Variant, len(points), value.IsStaleNaN(p.V)})
+		points = append(points, point{sample{p.T, p.V}, c.Stream.Variant, c.Stream.Start, len(points), value.IsStaleNaN(p.V)})
 	}
 	for _, h := range c.Sent.Histograms {
-		points = append(points, point{sample{h.T, model.HistogramCount(h.Data)}, c.Variant, len(points), model.IsStaleHistogram(h.Data)})
+		points = append(points, point{sample{h.T, model.HistogramCount(h.Data)}, c.Stream.Variant, c.Stream.Start, len(points), model.IsStaleHistogram(h.Data)})
 	}
 	for i, v := range c.Mixed[:min(len(c.Mixed), len(points))] {
-		points[i].variant = v
+		points[i].variant, points[i].start = v.Variant, v.Start
 	}
 	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
 	return points
@@ -231,9 +232,9 @@ func sortedPoints(c *Case) []point {
 // firstRun returns the run with which some points begin, and its length.
 func firstRun(points []point, before point) (r run, n int) {
 	first := points[0]
-	for n < len(points) && points[n].variant == first.variant && points[n].stale == first.stale {
+	for n < len(points) && points[n].variant == first.variant && points[n].start == first.start && points[n].stale == first.stale {
 		n++
 	}
 	twin := before.variant != 0 && before.variant != first.variant && before.t == first.t && !before.stale
-	return run{first.variant, first.sample, points[n-1].sample, first.stale, twin}, n
+	return run{first.variant, first.start, first.sample, points[n-1].sample, first.stale, twin}, n
 }

@@ -9,6 +9,7 @@
 //   - No series is renamed or split.
 //   - Writers that take turns are mixed for three switches. Then all but one are refused, and answers warn.
 //   - A variant that is new to a series takes it over, as after a restart. One that comes back once does too.
+//   - A variant that says that it has started again since its last point is new to the series.
 //
 // All of this is soft state. A new leader lets three more switches pass, which the warning already covers.
 package variant
@@ -80,14 +81,15 @@ func New(kind Kind, parts *Parts) Variant {
 // ID is what a leader keeps for each series.
 func (v Variant) ID() uint32 { return uint32(v) }
 
-func (v Variant) kind() Kind { return Kind(v & (1<<kindBits - 1)) }
+// Kind is 0 for no variant.
+func (v Variant) Kind() Kind { return Kind(v & (1<<kindBits - 1)) }
 
 // Differences returns the parts in which two variants are known to differ. It misses one part in 64.
 func Differences(a, b Variant) (parts []Part) {
 	if a>>32 == 0 || b>>32 == 0 {
 		return nil // Only its ID is known.
 	}
-	if (a.kind() == Untyped) != (b.kind() == Untyped) {
+	if (a.Kind() == Untyped) != (b.Kind() == Untyped) {
 		return []Part{Name} // They are of two formats, whose other parts cannot be compared.
 	}
 	for p := range numParts {
@@ -98,19 +100,32 @@ func Differences(a, b Variant) (parts []Part) {
 	return parts
 }
 
-// Attach gives a decoded series its variant. That takes the place of the series' ID until it is hashed, so that the
+// A Stream is one life of a variant.
+type Stream struct {
+	Variant
+	// Start is when the sender says that it began to measure, or 0.
+	Start int64
+}
+
+// Attach gives a decoded series its stream. That takes the place of the series' ID until it is hashed, so that the
 // formats without variants carry no room for one.
-func Attach(s *model.Series, v Variant) { s.ID.Lo = uint64(v) }
+func Attach(s *model.Series, v Stream) { s.ID.Lo, s.ID.Hi = uint64(v.Variant), uint64(v.Start) }
 
 // Of returns what Attach has given a series.
-func Of(s *model.Series) Variant { return Variant(s.ID.Lo) }
+func Of(s *model.Series) Stream { return Stream{Variant(s.ID.Lo), int64(s.ID.Hi)} }
 
-// A List has the variants of some series.
+func (v Stream) append(dst []byte) []byte {
+	return binary.AppendVarint(binary.LittleEndian.AppendUint64(dst, uint64(v.Variant)), v.Start)
+}
+
+func readStream(r *codec.Reader) Stream { return Stream{Variant(r.Uint64()), r.Varint()} }
+
+// A List has the streams of some series.
 type List struct {
 	// Series has one for each. Its ID is Several if the series' points differ.
-	Series []Variant
+	Series []Stream
 	// Mixed has, by position, the series whose points differ: a variant for each float, and then for each histogram.
-	Mixed map[int][]Variant
+	Mixed map[int][]Stream
 }
 
 // Append encodes the variants of the series from start to end. Neighbours mostly have the same one, so it writes runs.
@@ -119,7 +134,7 @@ func (l *List) Append(dst []byte, start, end int) []byte {
 		if each := l.Mixed[start]; each != nil {
 			dst = append(dst, 0)
 			for _, v := range each {
-				dst = binary.LittleEndian.AppendUint64(dst, uint64(v))
+				dst = v.append(dst)
 			}
 			start++
 			continue
@@ -128,7 +143,7 @@ func (l *List) Append(dst []byte, start, end int) []byte {
 		for n < len(rest) && rest[n] == rest[0] {
 			n++
 		}
-		dst = binary.LittleEndian.AppendUint64(codec.AppendCount(dst, n), uint64(rest[0]))
+		dst = rest[0].append(codec.AppendCount(dst, n))
 		start += n
 	}
 	return dst
@@ -141,16 +156,16 @@ func (l *List) Decode(data []byte, batch []model.Series) error {
 	for i := 0; i < len(batch) && r.Err() == nil; {
 		switch n := r.Uvarint(); {
 		case n == 0:
-			each := make([]Variant, len(batch[i].Points)+len(batch[i].Histograms))
+			each := make([]Stream, len(batch[i].Points)+len(batch[i].Histograms))
 			for n := range each {
-				each[n] = Variant(r.Uint64())
+				each[n] = readStream(r)
 			}
 			l.SetMixed(i, each)
 			i++
 		case n > uint64(len(batch)-i):
 			r.Fail("%d variants for %d series", n, len(batch)-i)
 		default:
-			v, run := Variant(r.Uint64()), l.Series[i:i+int(n)]
+			v, run := readStream(r), l.Series[i:i+int(n)]
 			for n := range run {
 				run[n] = v
 			}
@@ -161,9 +176,9 @@ func (l *List) Decode(data []byte, batch []model.Series) error {
 }
 
 // SetMixed gives each point of a series its own variant.
-func (l *List) SetMixed(i int, each []Variant) {
+func (l *List) SetMixed(i int, each []Stream) {
 	if l.Mixed == nil {
-		l.Mixed = map[int][]Variant{}
+		l.Mixed = map[int][]Stream{}
 	}
-	l.Series[i], l.Mixed[i] = Variant(Several), each
+	l.Series[i], l.Mixed[i] = Stream{Variant: Variant(Several)}, each
 }

@@ -31,7 +31,7 @@ func (b *bench) write(series, writer uint64, second int64, v float64) bool {
 	var refusal *Refusal
 	if b.kept[series] != own.ID() {
 		b.kept[series], refusal = b.Decide(Case{
-			Key: Key{Series: model.SeriesID{Lo: series}}, Sent: &model.Series{Points: []model.Point{{T: at, V: v}}}, Variant: own,
+			Key: Key{Series: model.SeriesID{Lo: series}}, Sent: &model.Series{Points: []model.Point{{T: at, V: v}}}, Stream: Stream{Variant: own},
 			Kept: b.kept[series], Newest: b.newest[series], Now: b.now,
 		})
 	}
@@ -89,8 +89,8 @@ func TestAVariantNamesThePartThatDiffers(t *testing.T) {
 
 func FuzzList(f *testing.F) {
 	batch := []model.Series{{Points: make([]model.Point, 1)}, {Points: make([]model.Point, 1), Histograms: make([]model.Histogram, 2)}, {}}
-	f.Add((&List{Series: []Variant{5, Variant(Several), 5}, Mixed: map[int][]Variant{1: {6, 7, 6}}}).Append(nil, 0, 3))
-	f.Add((&List{Series: []Variant{5, 5, 5}}).Append(nil, 0, 3))
+	f.Add((&List{Series: []Stream{{5, 0}, {Variant(Several), 0}, {5, 9}}, Mixed: map[int][]Stream{1: {{6, 1}, {7, 0}, {6, 2}}}}).Append(nil, 0, 3))
+	f.Add((&List{Series: []Stream{{5, 1}, {5, 1}, {5, 1}}}).Append(nil, 0, 3))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second List
 		if first.Decode(data, batch) == nil {

@@ -1,0 +1,85 @@
+package intake_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// restartEvery has all writers report one process, whose counter begins again after each life.
+func (h *writerHistory) restartEvery(life int64) {
+	h.startOf = func(p written) int64 { return p.t/life*life - second }
+	h.value = func(p written) float64 { return float64(p.t % life) }
+}
+
+func TestAProcessMayRestartBehindSeveralGateways(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.otlp == nil {
+			return // Line protocol has no start times.
+		}
+		h.restartEvery(pick(h.random, 10*second, 30*second, 70*second, 4*minute))
+		gateways := min(h.most, 2+h.random.IntN(2))
+		for at := int64(0); at < 8*minute; at += 10 * second {
+			h.stream(h.random.IntN(gateways), at, at+1, second, 1, 0)
+		}
+		h.requireAllAccepted(t)
+	})
+}
+
+// A container's processes get the same few IDs again and again.
+func TestAProcessThatKeepsRestartingMayReturn(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.otlp == nil {
+			return
+		}
+		life := pick(h.random, 10*second, 30*second, minute)
+		h.restartEvery(life)
+		if h.random.IntN(2) == 0 && h.remedy != "histogram" {
+			counter := h.otlp
+			h.otlp = func(writer int, ms int64, v float64) string {
+				return strings.NewReplacer(`"sum"`, `"gauge"`, `"aggregationTemporality": 2, "isMonotonic": true,`, "").Replace(counter(writer, ms, v))
+			}
+		}
+		for from := int64(0); from < 8*minute; from += life {
+			h.stream(h.random.IntN(2), from, from+life, 10*second, 1, 0)
+		}
+		h.requireAllAccepted(t)
+	})
+}
+
+func TestStartTimesExcuseNoWritersThatRunAtOnce(t *testing.T) {
+	const interval = 10 * second
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.startOf = pick(h.random,
+			func(written) int64 { return -minute },
+			func(p written) int64 { return p.t },
+			func(p written) int64 { return p.t - interval },
+			func(p written) int64 { return int64(p.writer)*(p.t/minute*minute) - second })
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 6*minute, interval, 1, 0)
+		}
+		h.play(t)
+		require.Greater(t, len(h.refusals), 30)
+	})
+}
+
+func TestASummaryMayPassSeveralGateways(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		l := likenesses()["unpromoted"]
+		c.configure("team", l.settings)
+		l.otlp = func(gateway int, ms int64, v float64) string {
+			return fmt.Sprintf(`{"resource": {"attributes": [%s, %s]}, "scopeMetrics": [{"metrics": [{"name": "jobs", "summary": {"dataPoints":
+				[{"timeUnixNano": "%d", "count": "%.0f", "quantileValues": [{"quantile": 0.5, "value": %d}]}]}}]}]}`,
+				text("service.instance.id", "web-0"), text("gateway", gateway), ms*1e6, v, gateway)
+		}
+		h := &writerHistory{cluster: c, likeness: l, random: rand.New(rand.NewPCG(0, 0)), id: "team", began: time.Now().Add(-time.Hour).UnixMilli(), value: oneCounter}
+		for i := range 20 {
+			h.send(sending{points: []written{{i % 2, int64(i) * second}}}).is(t, http.StatusOK, "")
+		}
+	})
+}
