@@ -3,16 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
-	"maps"
-	"math/rand/v2"
 	"path"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -22,11 +17,9 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -50,146 +43,6 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot.SaveMarks, snapshot.Bucket = nil, ""
 	clear(snapshot.Deleted)
 	return snapshot
-}
-
-// A CatalogSaver keeps a copy of the catalog in the cluster's bucket.
-type CatalogSaver struct {
-	Catalog *catalog.Catalog
-	Bucket  bucket.Bucket
-	// Status reports on this node's replica of the catalog's group. Only the leader saves the catalog.
-	Status func() multiraft.Status
-	// Ago and Now are those of heartbeat.NodeTime.
-	Ago    func(time.Duration) int64
-	Now    func() time.Time
-	Logger *slog.Logger
-}
-
-// A savedCatalog describes the copy in the bucket.
-type savedCatalog struct {
-	// version is that up to which nothing is left to save.
-	version uint64
-	marks   []uint64
-}
-
-// Run works until ctx ends.
-func (s CatalogSaver) Run(ctx context.Context) error {
-	// saved is empty until this node has saved the catalog since it began to lead.
-	var saved savedCatalog
-	var failing bool
-	for clock.Sleep(ctx, saveInterval) {
-		status := s.Status()
-		if !status.Leading {
-			saved = savedCatalog{}
-			continue
-		}
-		if s.Catalog.Version() == saved.version {
-			continue
-		}
-		next, err := s.save(ctx, status.Life(), saved)
-		if err == nil {
-			saved = next
-		} else if !failing && ctx.Err() == nil {
-			s.Logger.Warn("cannot save the catalog in the bucket, and will try again", "error", err)
-		}
-		failing = err != nil
-	}
-	return nil
-}
-
-func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) (saved savedCatalog, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
-	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
-	next, err := record.prepare(ctx, s.Bucket)
-	if err != nil {
-		return saved, err
-	}
-	// A recovery or a start from old disks stops every node, so only a leader's first save can follow one.
-	if last.version == 0 {
-		last.marks, err = s.keepWhatWasLost(ctx, record)
-	} else {
-		err = s.Catalog.Sync(ctx)
-	}
-	if err != nil {
-		return saved, err
-	}
-	began, described := time.Now(), Describe(s.Catalog, s.Ago)
-	snapshot := described.Snapshot
-	mark := catalog.MarkSave{Mark: rand.Uint64(), Replaces: last.marks}
-	if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &mark}); err != nil {
-		return saved, err
-	}
-	// The mark is a change too, but no reason for another save.
-	saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
-	snapshot.SaveMarks, snapshot.Baselines = saved.marks, nil
-	data, err := json.Marshal(Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom})
-	if err != nil {
-		return saved, err
-	}
-	return saved, next.write(ctx, data, life, snapshot.Version)
-}
-
-// Compare opens a recovery if the bucket has a later catalog than the cluster. It is for the leader.
-func (s CatalogSaver) Compare(ctx context.Context) error {
-	_, err := s.keepWhatWasLost(ctx, catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID)))
-	return err
-}
-
-// keepWhatWasLost brings this node's catalog up to date, and returns the marks of the saved one. It copies that to a name of its
-// own if the cluster has since gone back, and has other settings, rules, pagers or tokens. The saved ones may be the newer, and have no other copy.
-func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord) (marks []uint64, _ error) {
-	data, err := record.read(ctx, s.Bucket)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
-		return nil, s.Catalog.Sync(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	saved, err := decodeManifest(data)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.Catalog.Sync(ctx); err != nil {
-		return nil, err
-	}
-	// Only after the same round trip do the two compare as equal.
-	replacement, err := json.Marshal(Manifest{Format: formatVersion, Catalog: s.Catalog.Snapshot()})
-	if err != nil {
-		return nil, err
-	}
-	now, err := decodeManifest(replacement)
-	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
-		return saved.Catalog.SaveMarks, err
-	}
-	// A catalog that was saved before the latest recovery is no news.
-	if s.Catalog.RecoveredAt() < saved.Began.UnixMilli() && !now.Catalog.Versions.Current.WritesV10() {
-		found := catalog.OpenRecovery{Loss: tenant.Loss{At: s.Now().UnixMilli()}}
-		if err := s.Catalog.Apply(ctx, catalog.Change{OpenRecovery: &found}); err != nil {
-			return nil, err
-		}
-	}
-	kept, err := record.keep(ctx, s.Bucket, data, saved.Catalog.Version)
-	if err != nil {
-		return nil, err
-	}
-	s.Logger.Warn("the bucket has settings, rules or tokens from before the recovery that the cluster lacks; "+
-		"bring them back with tidemark restore --from-bucket and --cluster-id, or delete the object", "object", kept, "cluster_id", path.Base(kept))
-	return saved.Catalog.SaveMarks, nil
-}
-
-// keep copies a saved catalog to a name of its own, and returns that. The version alone would not do as
-// a name, since a cluster that starts from old disks goes through the same versions again.
-func (r changingRecord) keep(ctx context.Context, b bucket.Bucket, data []byte, version uint64) (name string, _ error) {
-	name = fmt.Sprintf("%s-before-recovery-%d-%016x", r.name, version, xxh3.Hash(data))
-	return name, bucket.WriteRecord(ctx, b, name, data)
-}
-
-func restoredParts(s catalog.Snapshot) []any {
-	var tokens []string
-	if !s.Versions.Current.WritesV10() { // The last release saves none.
-		tokens = slices.Sorted(maps.Keys(s.Tokens))
-	}
-	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens}
 }
 
 // EachCatalog calls visit for the bucket's catalog of the cluster with the given ID or, with none, for each that it has.

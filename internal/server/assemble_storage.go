@@ -105,7 +105,10 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 }
 
 func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader leadership) {
-	saver := backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger}
+	saver := backup.CatalogSaver{
+		Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger,
+		MayWrite: func() error { return leader.claim.MayWriteHead(blockstore.Continuing) },
+	}
 	n.losses = losses.New(losses.Config{
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Claim: leader.claim, Clock: n.time,
 		LeadsCatalog: n.leadsCatalog, CompareCatalog: saver.Compare,
