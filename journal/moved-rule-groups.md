@@ -32,3 +32,13 @@ The second found one difference, which we keep. If a label's template expands to
 ## What it replaced
 
 The tracer that followed a label through the rules, and three warnings that rested on it.
+
+## A second look
+
+Somebody who had not written this ran 27 recording rules and five alerts beside a real Prometheus. The tenant also had that server's twin and a server of another cluster, and one external label had a dot in its name and `$` and quotes in its value. `diff`, `replay` and a restore kept the labels, and a cluster that was not finalized refused them. Three rules differed:
+
+- A sum over a metric of which one series has its own `cluster` was 5 for 9, as the manual says.
+- A rule that reads the `ALERTS` of an alert which sets `cluster` did not see it, for the same reason.
+- `up{replica=""}`, which names the pair's label, was empty.
+
+A value with a comma cannot be given by the flag, and needs the file's field.

@@ -64,3 +64,21 @@ Its first 40 histories passed, and then 18 of 600 failed:
 ## What is left
 
 A deletion that comes within seconds of a start from old disks can pass, if the only sign of that is in a partition which a resharding of the last ten seconds gave the tenant. A backup is no branch: it still brings back what was deleted after it was taken.
+
+## A second look
+
+Somebody who had not written this went through ordinary life on real processes, with a sender, a recording rule and a bucket. After each step they checked that the answer was complete, the records current, a deletion taken and a token able to read.
+
+| Step | Result |
+|---|---|
+| Rolling restart, all nodes killed, a failover, an empty disk | No recovery |
+| A node at a new address | No recovery. Deletions got 409 until the marker was removed, as designed |
+| The bucket down | No recovery. After a restart meanwhile, deletions got 503 until it was back, where 9bd76629 took them |
+| One tenant restored into its own cluster, and into another live one | No recovery |
+| The rolling upgrade from 9bd76629 | No recovery |
+| That, after a recovery which had set points aside and was restored and accepted | Deletions got 409 once finalized. The changelog's steps ended that |
+| A move to another bucket | A recovery opened ([U110](bugs/u110-a-move-to-another-bucket-opened-a-recovery.md)) |
+| A rehearsal beside the original | A recovery opened ([U111](bugs/u111-a-rehearsal-opened-a-recovery-on-the-original.md)) |
+| Two of three nodes lost, by the manual | Right with the bucket. Without it, only `--discard` ended the recovery ([U112](bugs/u112-a-differing-value-kept-a-recovery-open.md)), and `status` was silent ([U113](bugs/u113-a-recovery-stayed-open-unseen.md)) |
+
+Both false recoveries came from the comparison of catalogs. It had been built to decide whether to keep an object, where a false alarm cost nothing.

@@ -46,3 +46,11 @@ A write costs one more look-up of its tenant, which is 40 ns. If 30,000 tenants 
 ## What it does not do
 
 The first write stands for all of a tenant's senders. A second site that comes more than a retry horizon later pages. Waiting for each write token would tell more, but one that nobody uses would then hold its tenant for two hours.
+
+## A second look
+
+Somebody who had not written this tried it on real processes, and broke nothing. Senders were pointed at three empty nodes, which were then founded from a backup, and in another run from the bucket. The revoked token got 401, another tenant's and a write token's read 403, and an unconfirmed read 503. The host that came back did not page, and the dead one did.
+
+`init --from` also took a backup of 9bd76629, one from before finalizing and one of a single tenant, and founded nothing for a mistyped path. A live cluster got no administrator's token. A tenant that was deleted and restored needs new tokens.
+
+Three nodes that had grown from one by the manual of 9bd76629 restarted with this release. So did a single node with its own address in `--join`, and one with `--cluster-id`.

@@ -67,13 +67,27 @@ func (r *restore) limitAcceptance(changes tenant.Overrides) {
 	}
 }
 
-// dateLostEdit returns the headers for a group whose edit an open recovery has lost. The windows that its rules owe from then on
-// must be evaluated by the edited text, as the records that are restored were.
-func (r *restore) dateLostEdit(g *catalog.RuleGroup, presentAt int64) []string {
+// The windows that a group owes from the time of a lost edit must be evaluated by the edited text, as the records that are restored were.
+
+// mayBeLostEdit reports whether a group was saved before a recovery that is open.
+func (r *restore) mayBeLostEdit(g *catalog.RuleGroup) bool {
 	settings, _ := r.here.SettingsOf(g.Tenant)
 	at := max(r.here.recoveredAt, r.here.RecoveredAt)
-	if !r.lineages[g.Tenant].isSame || settings.AcceptsLoss(at) || presentAt == 0 || g.UpdatedAt <= presentAt || g.UpdatedAt > at {
+	return r.lineages[g.Tenant].isSame && !settings.AcceptsLoss(at) && g.UpdatedAt <= at
+}
+
+// dateLostEdit returns the headers for a lost edit that is the group's latest.
+func (r *restore) dateLostEdit(g *catalog.RuleGroup, presentAt int64) []string {
+	if !r.mayBeLostEdit(g) || presentAt == 0 || g.UpdatedAt <= presentAt {
 		return nil
 	}
 	return []string{client.EditedAtHeader, fmt.Sprint(g.UpdatedAt)}
+}
+
+// insertLostEdit is for one after which the group has been changed again, if only by applying the same file.
+func (r *restore) insertLostEdit(ctx context.Context, g *catalog.RuleGroup) error {
+	if !r.mayBeLostEdit(g) || r.here.RevisionBefore(g) < 0 || r.here.Versions.Current.WritesV10() {
+		return nil
+	}
+	return r.sendGroup(ctx, g, client.EditedAtHeader, fmt.Sprint(g.UpdatedAt), client.SupersededHeader, "true")
 }

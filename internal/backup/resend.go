@@ -51,8 +51,11 @@ func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant,
 		r.noteAnnouncement(t.ID, ls, samples)
 		return s.add(ctx, ls, samples)
 	})
+	isLoaded := false
 	if !isOutage(err) && !errors.Is(err, errPutOff) {
 		err = errors.Join(err, s.flush(ctx))
+		// No restore can replace a value, so one that differs is no reason to keep a recovery open.
+		isLoaded = err == nil && s.receipt.LeftOut == s.receipt.Conflicting
 		err = errors.Join(err, s.receipt.Shortfall())
 	}
 	if errors.Is(err, errPutOff) {
@@ -61,6 +64,7 @@ func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant,
 	}
 	r.note(func() {
 		r.points[t.ID] += s.receipt.Stored
+		r.lacksPoints[t.ID] = r.lacksPoints[t.ID] || !isLoaded
 		if s.tooOld > 0 {
 			r.tooOld[t.ID] += s.tooOld
 		}

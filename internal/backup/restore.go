@@ -317,13 +317,15 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 	for _, i := range r.how.LoadOrder(texts) {
 		g := groups[i]
 		item := catalog.GroupItem(g)
+		if err := r.goOn(r.insertLostEdit(ctx, g), "the lost edit of %s of tenant %s", item, id); err != nil {
+			return err
+		}
 		if !r.takes(id, item, edition{present[item], updatedAt[item]}, edition{backup[item], g.UpdatedAt}) {
 			continue
 		}
 		var err error
 		if present[item] != backup[item] {
-			err = sendVerbatim(ctx, r.to.As(id), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML,
-				r.dateLostEdit(g, updatedAt[item])...)
+			err = r.sendGroup(ctx, g, r.dateLostEdit(g, updatedAt[item])...)
 		}
 		if err == nil {
 			r.note(func() { r.done.RuleGroups++ })
@@ -333,6 +335,10 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 		}
 	}
 	return nil
+}
+
+func (r *restore) sendGroup(ctx context.Context, g *catalog.RuleGroup, headers ...string) error {
+	return sendVerbatim(ctx, r.to.As(g.Tenant), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML, headers...)
 }
 
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
@@ -381,7 +387,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 			return err
 		}
 		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
-		if err != nil || len(replica.lostOf(t)) > 0 {
+		if len(replica.lostOf(t)) > 0 {
 			r.note(func() { r.lacksPoints[t.ID] = true })
 		}
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {

@@ -87,7 +87,7 @@ func (c *invocation) status([]string) (err error) {
 		s.Problems = append(s.Problems, s.Nodes[lacking].URL+" "+bootstrap.NoExternalURL)
 	}
 	if s.Nodes != nil {
-		s.Warnings = zoneWarnings(s.Nodes)
+		s.Warnings = append(zoneWarnings(s.Nodes), c.recoveryWarnings()...)
 		if bucket, err := get[backupapi.BucketCheck](c, "/admin/bucket/check"); err == nil && bucket.Error != "" {
 			s.Problems = append(s.Problems, "the --bucket has not worked since this node started: "+bucket.Error)
 		}

@@ -232,7 +232,11 @@ func (c *invocation) setTenant(args []string, discard bool) error {
 	if err != nil {
 		return err
 	}
-	return c.show(x, func(t table) { printSettings(t, x) })
+	err = c.show(x, func(t table) { printSettings(t, x) })
+	if err == nil && args[0] == tenant.Template && overrides["loss_accepted_until"] != nil {
+		return c.checkAcceptedByAll()
+	}
+	return err
 }
 
 func parseSettings(args []string) (map[string]any, error) {

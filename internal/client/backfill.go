@@ -16,6 +16,8 @@ const (
 	DroppedHeader = "X-Tidemark-Points-Dropped"
 	// StoredHeader counts the points that were stored, which a request that gets 400 may have too.
 	StoredHeader = "X-Tidemark-Points-Stored"
+	// ConflictingHeader counts the points for whose times their series have other values already.
+	ConflictingHeader = "X-Tidemark-Points-Conflicting"
 )
 
 // ErrDropped is the Reason of points that DroppedHeader counts.
@@ -24,6 +26,8 @@ var ErrDropped = errors.New("the tenant's metric_relabel_configs drop their seri
 // A Receipt says what has become of the points of some requests.
 type Receipt struct {
 	Stored, LeftOut int64
+	// Conflicting counts those of LeftOut that ConflictingHeader does.
+	Conflicting int64
 	// Reason is why the first of those were left out.
 	Reason error
 }
@@ -31,6 +35,7 @@ type Receipt struct {
 // Add counts another request.
 func (r *Receipt) Add(other Receipt) {
 	r.Stored, r.LeftOut = r.Stored+other.Stored, r.LeftOut+other.LeftOut
+	r.Conflicting += other.Conflicting
 	if r.Reason == nil {
 		r.Reason = other.Reason
 	}
@@ -51,7 +56,7 @@ func (c Cluster) Backfill(ctx context.Context, request []byte, points int64, hea
 		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")...)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusBadRequest {
 		stored := countIn(refusal.Header, StoredHeader)
-		return Receipt{Stored: stored, LeftOut: points - stored, Reason: refusal}, nil
+		return Receipt{Stored: stored, LeftOut: points - stored, Conflicting: countIn(refusal.Header, ConflictingHeader), Reason: refusal}, nil
 	}
 	if err != nil {
 		return Receipt{}, err

@@ -179,6 +179,9 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 // EditedAtHeader comes with a rule group from a restore, and has the Unix milliseconds of an edit that a recovery has lost.
 const EditedAtHeader = "X-Tidemark-Edited-At"
 
+// SupersededHeader, with that, says that the group has been changed again since, and stays as it is.
+const SupersededHeader = "X-Tidemark-Superseded"
+
 // Verbatim returns the headers that mark a request as a restore's.
 func Verbatim() []string {
 	return []string{"X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true"}

@@ -20,6 +20,7 @@ func (job *write) noteConflicts(item *forward.Item) {
 		when = time.UnixMilli(loss.T).UTC().Format("2006-01-02T15:04:05.000Z")
 		job.leftOut.Points += loss.Points
 		job.leftOut.Histograms += loss.Histograms
+		job.leftOut.Conflicting += loss.Points + loss.Histograms
 	} else {
 		for _, i := range positions {
 			job.leftOut.count(&job.sorted[i])

@@ -99,12 +99,15 @@ type Written struct {
 	// Dropped is what the tenant's metric_relabel_configs took out. Rejected counts the points of rejected series.
 	Dropped  decode.Dropped
 	Rejected int
+	// Conflicting counts the points for whose times their series have other values.
+	Conflicting int
 }
 
 func (w *Written) add(part Written) {
 	w.Points, w.Histograms, w.Exemplars = w.Points+part.Points, w.Histograms+part.Histograms, w.Exemplars+part.Exemplars
 	w.Warning = cmp.Or(w.Warning, part.Warning)
 	w.Rejected += part.Rejected
+	w.Conflicting += part.Conflicting
 }
 
 // count adds the points of a series. A tally counts as what it adds up to.

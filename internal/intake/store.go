@@ -138,7 +138,7 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 	}
 	written := Written{
 		Points: b.Points - j.leftOut.Points, Histograms: b.Histograms - j.leftOut.Histograms, Exemplars: stored,
-		Warning: j.warning,
+		Warning: j.warning, Conflicting: j.leftOut.Conflicting,
 	}
 	if leftOut != nil {
 		written.Rejected = j.omittedPoints()

@@ -118,6 +118,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1435: after a second recovery, a restore gave a later tenant the deleted one's data](t1435-a-second-recovery-brought-back-a-deleted-tenant.md)
 - [U100: a tenant that a recovery had forgotten answered empty and complete](u100-a-forgotten-tenant-answered-as-complete.md)
 - [U102: a loss_accepted_until in the future hid every later loss](u102-a-future-loss-could-be-accepted.md)
+- [U110: a move to another bucket opened a recovery](u110-a-move-to-another-bucket-opened-a-recovery.md)
+- [U111: a rehearsal opened a recovery on the original](u111-a-rehearsal-opened-a-recovery-on-the-original.md)
+- [U112: a value that differed kept a recovery open](u112-a-differing-value-kept-a-recovery-open.md)
+- [U113: a recovery stayed open unseen](u113-a-recovery-stayed-open-unseen.md)
+- [U114: a group that was saved again doubled the lost time](u114-a-group-saved-again-doubled-the-lost-time.md)
+- [U115: two lost edits of a group can double some records **(open)**](u115-two-lost-edits-double-some-records.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -153,31 +154,73 @@ func TestARecordThatIsDeletedAfterARecoveryIsNotRecordedAgain(t *testing.T) {
 	require.Empty(t, m.storedUpTo("orders:each", end))
 }
 
-func TestTheLostTimeIsRecordedByARuleAsItWasEditedThen(t *testing.T) {
-	t.Parallel()
+// ordersGroupAs gives the series of orders:each another label.
+func ordersGroupAs(text string) string {
+	return strings.Replace(ordersGroup(), `"orders:each",`, `"orders:each", labels: {text: `+text+`},`, 1)
+}
+
+// requireLostEditsCount has the edits made while the survivor is down, each before some orders. The function runs before the restore.
+func requireLostEditsCount(t *testing.T, edits []string, afterRecovery func(team)) {
 	c, place := start(t, 3), t.TempDir()
 	survivor := c.Nodes[2]
 	m, other := team{t, survivor.URL, "a"}, team{t, c.Nodes[0].URL, "a"}
 	m.recordOrders()
 	m.writeOrders()
 	survivor.Stop()
-	other.must("POST", "/prometheus/config/v1/rules/n", strings.Replace(ordersGroup(), `"orders:each",`, `"orders:each", labels: {text: later},`, 1))
-	_, to := other.writeOrders()
-	sum := func(of team) model.Vector {
-		a := of.must("GET", fmt.Sprint("/api/v1/query?query=sum_over_time(orders:each[5s])&time=", to.Unix()), "")
-		return decode[struct{ Data struct{ Result model.Vector } }](t, a).Data.Result
+	var ends []time.Time
+	for _, text := range edits {
+		other.must("POST", "/prometheus/config/v1/rules/n", ordersGroupAs(text))
+		_, to := other.writeOrders()
+		ends = append(ends, to)
 	}
-	want := sum(other)
-	require.Len(t, want, 1)
+	sums := func(of team) (all model.Vector) {
+		for _, to := range ends {
+			a := of.must("GET", fmt.Sprint("/api/v1/query?query=sum_over_time(orders:each[5s])&time=", to.Unix()), "")
+			all = append(all, decode[struct{ Data struct{ Result model.Vector } }](t, a).Data.Result...)
+		}
+		return all
+	}
+	want := sums(other)
+	require.Len(t, want, len(edits))
 	shell{node: c.Nodes[0]}.run(t, "backup "+place, 0)
 	c.Kill()
 	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
 	m.awaitOwed()
+	afterRecovery(m)
 
 	shell{node: survivor}.run(t, "restore "+place, 0)
 	acceptLoss(t, c.Nodes[2:])
 	m.awaitWindow(time.Now())
-	require.Equal(t, want, sum(m))
+	require.Equal(t, want, sums(m), "the records of the lost time")
+}
+
+func TestTheLostTimeIsRecordedByARuleAsItWasEditedThen(t *testing.T) {
+	t.Parallel()
+	requireLostEditsCount(t, []string{"later"}, func(team) {})
+}
+
+// A deployment applies its rule files before the operator has restored anything.
+func TestALostEditCountsThoughTheGroupHasBeenSavedAgain(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"later", "latest"} {
+		t.Run(text, func(t *testing.T) {
+			t.Parallel()
+			var present team
+			requireLostEditsCount(t, []string{"later"}, func(m team) {
+				present = m
+				m.must("POST", "/prometheus/config/v1/rules/n", ordersGroupAs(text))
+			})
+			require.Contains(t, present.must("GET", "/prometheus/config/v1/rules/n", "").body, text)
+		})
+	}
+}
+
+func TestEachOfTwoLostEditsCounts(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U115", "the records of the lost time") {
+		return
+	}
+	requireLostEditsCount(t, []string{"later", "latest"}, func(team) {})
 }
 
 func TestRulesRecordTheLostTimeOfAResetOnceTheBucketIsRestored(t *testing.T) {

@@ -53,6 +53,7 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkB
 		{Pattern: "POST /admin/upgrade/finalize", Scope: rest.Admin, Serve: s.finalize},
 		{Pattern: "GET /admin/partitions", Scope: rest.Admin, Serve: s.partitions},
 		{Pattern: "GET /admin/recovery", Scope: rest.Admin, Serve: s.recovery},
+		{Pattern: "GET /admin/recovery/open", Scope: rest.Admin, Serve: s.openRecoveries},
 		{Pattern: "POST /admin/recovery/restored", Scope: rest.Admin, Serve: s.noteRestored},
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},

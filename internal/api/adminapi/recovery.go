@@ -7,7 +7,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/maintenance/losses"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -15,6 +17,31 @@ const lossAcceptedUntil = "loss_accepted_until"
 
 func (s server) recovery(w http.ResponseWriter, r *http.Request, _ string) {
 	rest.JSON(w, http.StatusOK, s.losses.Status(r.Context()))
+}
+
+// An OpenRecovery is an element of the answer of GET /admin/recovery/open.
+type OpenRecovery struct {
+	Tenant string `json:"tenant"`
+	// At is the time of its latest loss, in Unix seconds.
+	At int64 `json:"at"`
+	// HasOwnValue says that the loss_accepted_until of the template does not reach it.
+	HasOwnValue bool `json:"has_own_value"`
+}
+
+// openRecoveries needs neither the bucket nor a leader, so that it answers in an outage.
+func (s server) openRecoveries(w http.ResponseWriter, r *http.Request, _ string) {
+	_ = s.refresh(r.Context()) // An old copy is the best that there is then.
+	groups, open := s.pollStatus(r.Context(), statuspoll.Request{}).Groups(), []OpenRecovery{}
+	for _, t := range s.catalog.Tenants() {
+		at := max(t.LatestLoss(), t.Settings.RestoredLossAt*1000)
+		for _, p := range t.Layout.Partitions() {
+			at = max(at, groups[multiraft.Group(p)].RecoveredAt)
+		}
+		if at != 0 && !t.Settings.AcceptsLoss(at) {
+			open = append(open, OpenRecovery{t.ID, at / 1000, t.Overrides[lossAcceptedUntil] != nil})
+		}
+	}
+	rest.JSON(w, http.StatusOK, open)
 }
 
 // noteRestored is for a restore.

@@ -2,6 +2,7 @@ package rulesapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -65,6 +66,8 @@ func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
 func (f *fake) Hurry(ctx context.Context, _ string, _ ...ruler.GroupStatus) (context.Context, context.CancelFunc) {
 	return context.WithCancel(ctx)
 }
+
+func (*fake) Apply(context.Context, catalog.Change) error { return errors.ErrUnsupported }
 
 func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup, _ *string) error {
 	if g.Rules > 2 {

@@ -42,6 +42,7 @@ type Catalog interface {
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error
+	Apply(context.Context, catalog.Change) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64, ifMatch *string) error
 	SkipRuleWindows(ctx context.Context, skip catalog.SkipWindows) error
 }
@@ -197,7 +198,12 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		group.UpdatedAt = min(group.UpdatedAt, at)
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	if err := a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r)); err != nil {
+	if group.Exempt && r.Header.Get(client.SupersededHeader) != "" && !a.catalog.Versions().Current.WritesV10() {
+		err = a.catalog.Apply(r.Context(), catalog.Change{InsertLostEdit: &group})
+	} else {
+		err = a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r))
+	}
+	if err != nil {
 		fail(w, err)
 		return
 	}

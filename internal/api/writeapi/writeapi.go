@@ -94,6 +94,7 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 	written, err := h.accept(r, tenant, decoder, decode.Snappy)
 	if rest.IsBackfill(r) {
 		w.Header().Set(client.StoredHeader, strconv.Itoa(written.Points+written.Histograms))
+		w.Header().Set(client.ConflictingHeader, strconv.Itoa(written.Conflicting))
 		w.Header().Set(client.DroppedHeader, strconv.Itoa(written.Dropped.Points+written.Dropped.Histograms))
 	}
 	if second {

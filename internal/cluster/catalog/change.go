@@ -175,8 +175,9 @@ type Change struct {
 	// OpenRecovery and NoteRestored are made from cluster version 11.
 	OpenRecovery *OpenRecovery `json:"open_recovery,omitempty"`
 	NoteRestored *NoteRestored `json:"note_restored,omitempty"`
-	// So is NoteSamplings.
-	NoteSamplings *NoteSamplings `json:"note_samplings,omitempty"`
+	// So are InsertLostEdit and NoteSamplings.
+	InsertLostEdit *RuleGroup     `json:"insert_lost_edit,omitempty"`
+	NoteSamplings  *NoteSamplings `json:"note_samplings,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -335,6 +336,8 @@ func (s *state) apply(c Change) (err error) {
 		s.BlockGivenUpAt = c.NoteBlockGivenUp
 	case c.OpenRecovery != nil:
 		s.openRecovery(*c.OpenRecovery)
+	case c.InsertLostEdit != nil:
+		err = s.insertLostEdit(*c.InsertLostEdit)
 	case c.NoteRestored != nil:
 		s.noteRestored(*c.NoteRestored)
 	case c.Finalize != 0:

@@ -111,6 +111,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.Configure.Tenant, 0
 	case c.DeleteGroups != nil:
 		return c.DeleteGroups.Tenant, 0
+	case c.InsertLostEdit != nil:
+		return c.InsertLostEdit.Tenant, 0
 	case c.FinishRevisions != nil:
 		return c.FinishRevisions.Tenant, 0
 	case c.DeletePager != "":
