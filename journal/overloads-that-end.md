@@ -115,6 +115,18 @@ One had `--scenario balancer-down --recovery 210s`, and the other `--scenario sl
 - Without the load balancer, early passes took 10 to 13% of the time used, which is 5 to 7% of the cores. Outlooks took 7 to 10%, ticks 7 to 8%, explanations 3 to 4% and heartbeats up to 3%.
 - We have no figure for each change alone on real processes. The tests named above give each one's effect on simulated time.
 
+### The flood, after the corrections
+
+These are single runs of a quarter of the load, on three nodes with a core each. The benchmark shared its cores with other work, and the middle run had the busiest machine. The flood was `ingest=650000` for 60 s.
+
+| | Old | Before the corrections | With them (acc40e17) |
+|---|---|---|---|
+| Points stored a second: in all, and in the worst and best 30 s | 701,000, 636,000, 798,000 | 581,000, 392,000, 781,000 | 676,000, 660,000, 804,000 |
+| The fleet's writes: refused, and p99 in ms | 0, 3,129 | 24,289, 8,027 | 0, 2,588 |
+| The fleet's backlog at the end, s | 3 | 56 | 3 |
+
+The middle build had the head start. So the first version made a flood worse, though all its tests passed, and the corrected one is about as good as the old.
+
 ## What is not met, or not measured
 
 | Aim | State |
