@@ -44,9 +44,10 @@ end marker. Finding that point costs one more request, which is dropped after it
 ## What a second tester found
 
 A real Prometheus had blocks from promtool, a log, an out-of-order point and a deletion. Its folder and its remote read each gave all 1,761 points. So did the folder after its tombstones were cleaned, and with a block
-that was backfilled into the log's time. A proxy that cut each answer after two frames, or within one, gave exit status 1. Two faults remained ([U312](bugs/u312-an-import-was-short-or-merged.md)):
+that was backfilled into the log's time. A proxy that cut each answer after two frames, or within one, gave exit status 1. Three faults remained ([U312](bugs/u312-an-import-was-short-or-merged.md)):
 
 - **An answer that broke off before its first frame** passed for an empty part: 1,161 points, with exit status 0. It has no point to make an end marker of. We first asked for each such part again, as samples, which know their length. But the second request for each part had already taken `TestAnImportCarriesOn` to 384 reads, where it allows 250, and this made 466. So the marker is now kept from part to part, and vouches for empty ones too. The first is sought in the last two hours. Samples are asked for only while none is known.
 - **`--label` merged two series of a log or of a remote read,** since only blocks' indexes were compared. The sink now compares each part's series, whatever their source. It can refuse only when it meets the second.
+- **A block of out-of-order points passed for a rewritten one,** since Prometheus gives it an empty parent. Beside a backfilled block that ends on a whole minute, that hid the log's earlier points. One of three runs had 1,520 of 1,763 points, with exit status 0. We could not repeat that with the real server, and its folder was gone. This cause fits the count, and loses such points in a test on Prometheus's database.
 
 Two more are the source's. Prometheus's snapshot lacked the out-of-order point. And where its own external label makes two series alike, its remote read serves both under one name. Overlapping chunks of one name could be refused, but stores that keep replicas may send those too.

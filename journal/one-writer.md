@@ -85,7 +85,7 @@ The first and the third of those faults ([U310](bugs/u310-a-restart-was-taken-fo
 | Hash the start time into the variant | A sender whose start moves with each point would never return, and so mix unseen. Every restart of a fleet would begin a contest for each series. |
 | Equal start times mean one process | Forked workers inherit theirs. |
 
-The start time adds six bytes to each run of a forwarded batch, and breaks the runs of a sender that has a start time for each series. `writers_restarts_test.go` draws restarts behind gateways, crash loops, and writers at once with four kinds of start time.
+The start time adds six bytes to each run of a forwarded batch, and breaks the runs of a sender that has a start time for each series. That was not timed. `writers_restarts_test.go` draws restarts behind gateways, crash loops, and writers at once with four kinds of start time.
 
 The three rows that stay get a 400 that names the way on, or are no Agent's doing. OTLP asks senders to leave out a sum that can fall.
 

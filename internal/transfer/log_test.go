@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
@@ -279,4 +280,20 @@ func TestARandomFolderGivesWhatPrometheusAnswers(t *testing.T) {
 			p.requireCopy(partsOf(t, p.dir, allTime))
 		})
 	}
+}
+
+// A block of out-of-order points names a parent, though it has replaced none.
+func TestABlockOfOutOfOrderPointsHidesNothingOfTheLog(t *testing.T) {
+	p := startPrometheus(t, func(o *tsdb.Options) { o.OutOfOrderTimeWindow = hour })
+	p.scrape(0, 100, "load")
+	p.add("load", 50*minute+1, 1)
+	require.NoError(t, p.CompactOOOHead(t.Context()))
+	want := pointsOf(t, p.DB)
+	added := promql.NewStorageSeries(promql.Series{Metric: labels.FromStrings("__name__", "invoices"), Floats: []promql.FPoint{{T: 70*minute - 1}}})
+	want.add(added)
+	_, err := tsdb.CreateBlock([]storage.Series{added}, p.dir, 0, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	got := points{}
+	require.NoError(t, copyAll(t, partsOf(t, p.dir, allTime), got))
+	require.Equal(t, countByMetric(want), countByMetric(got))
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunks"
 )
@@ -33,11 +34,14 @@ func (b *Block) covers(t int64) bool {
 	return b.MinTime-b.MinTime%period <= t && t < b.MaxTime
 }
 
+// exists is false for the empty parent that Prometheus gives a new block of out-of-order points or of stale series.
+func (p Parent) exists() bool { return p.ULID != ulid.ULID{}.String() }
+
 // mayHaveRemoved reports whether a point from before lastCut may have gone with a block that has expired or been rewritten.
 func (f *Folder) mayHaveRemoved(t int64) bool {
 	covered := false
 	for _, b := range f.Blocks {
-		if b.covers(t) && len(b.Compaction.Parents) > 0 {
+		if b.covers(t) && slices.ContainsFunc(b.Compaction.Parents, Parent.exists) {
 			return true
 		}
 		covered = covered || (b.covers(t) && len(b.Compaction.Hints) == 0)
