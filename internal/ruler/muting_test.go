@@ -107,7 +107,16 @@ func TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted(t *testing.T)
 	if knownbug.Open(t, "T710", "the receiver has heard something else") {
 		return
 	}
-	for _, name := range changedByACut {
+	for _, name := range []string{"it ends in a silence", "it ends before its inhibitor"} {
+		mutings()[name].play(t, (*world).startAlertmanager, true)
+	}
+}
+
+func TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatIsOver(t *testing.T) {
+	if knownbug.Open(t, "U1501", "the receiver has heard something else") {
+		return
+	}
+	for _, name := range []string{"its inhibitor came and went", "it ends before a silence"} {
 		mutings()[name].play(t, (*world).startAlertmanager, true)
 	}
 }

@@ -124,6 +124,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U113: a recovery stayed open unseen](u113-a-recovery-stayed-open-unseen.md)
 - [U114: a group that was saved again doubled the lost time](u114-a-group-saved-again-doubled-the-lost-time.md)
 - [U115: two lost edits of a group can double some records **(open)**](u115-two-lost-edits-double-some-records.md)
+- [U1500: after a recovery, rules record the deleted points that a backup has brought back **(open)**](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
 ## Old copies of the catalog, and late calls
@@ -447,6 +448,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
 - [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
 - [U700: a second rule's points were dropped, and it was shown as healthy](u700-a-second-rules-points-were-dropped.md)
+- [U1501: a late page that is over is sent, though it was muted throughout **(open)**](u1501-a-late-page-that-was-muted-throughout.md)
+- [U1502: an alert pages while the rule that would inhibit it catches up **(open)**](u1502-an-inhibitor-whose-rule-is-behind.md)
+- [U1503: the early spells of an alert that flapped through a long hold are passed over **(open)**](u1503-early-spells-of-a-flapping-alert.md)
+- [U1504: a long hold after a correction of the date skips windows **(open)**](u1504-a-hold-after-a-correction-skips-windows.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -862,7 +867,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 - [A2: current points get 400 while most nodes' clocks are slow **(open)**](a2-current-points-get-400-while-most-nodes.md)
 - [A3: in its first second a node acknowledges points that have expired](a3-in-its-first-second-a-node-acknowledges.md)
-- [A5: invalid exemplars, strings and service checks get 2xx and are dropped](a5-invalid-exemplars-strings-and-service-checks-get.md)
+- [A5: invalid exemplars, strings and service checks get 2xx and are dropped **(open)**](a5-invalid-exemplars-strings-and-service-checks-get.md)
 - [A7: with name translation, two spellings in separate requests become one series](a7-with-name-translation-two-spellings-in-separate.md)
 - [A8: deltas count twice if a Collector batches an export with its own retry **(open)**](a8-deltas-count-twice-if-a-collector-batches.md)
 - [A9: a retried Influx line without a timestamp is stored twice **(open)**](a9-a-retried-influx-line-without-a-timestamp.md)
@@ -874,7 +879,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
 - [A69: 13 second values in an upgrade were not traced](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
-- [A74: an expired token or a small node's 413 makes senders drop points](a74-an-expired-token-or-a-small-nodes.md)
+- [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)

@@ -37,3 +37,7 @@ A backup has the rejections in its catalog, but a restore works through the API,
 `recover` takes the rejections of the bucket's catalog, as it does its revocations. `TestARecoveredCatalogTakesTheRejectionsOfTheBuckets` demands the warning after the loss is accepted, as the marked test did.
 
 Without a bucket there are two histories with the same disks: the lost nodes rejected a series, and they did not. So every tenant's answers are marked while [the recovery is open](../open-recoveries.md), and a restore of a backup brings its rejections. To accept the loss is to accept that of the warning too. `TestARecoveredCatalogThatMissedARejectionMarksItsAnswers` demands the mark, which release 0.4.0 gave too in that history.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **Nothing is left to list.** With a bucket the warning comes back. Without one, the two histories have the same disks, and the mark of the open recovery is true in both. It ends only when the operator accepts that what the lost nodes knew is gone.

@@ -2,9 +2,11 @@
 
 Area: Rules and the pager
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open.**
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -29,3 +31,11 @@ The reviewer's opinion: Fixable: delete the rules' future points at the correcti
 It has become rarer, since the watermark [no longer follows a date that the senders contradict](../who-votes-on-the-date.md). It now takes senders that share the wrong date, or what is left of [A33](a33-a-cluster-that-starts-with-its-clocks.md).
 
 Deleting the rules' later points at a `Rewind` was considered, and not built. A group is also rewound when it is the earlier date that is wrong, and the deletion would then destroy true records. `LeaptOver` tells the two apart only by likelihood. A selector for a rule's name can also match a sender's series. A safe fix lets a rule's new value replace its own old one, which needs a new kind of log entry, since the first value of a point wins today.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** The two histories of the first section have the same ticks and the same points. Replacing the records is right in one, and destroys true records in the other. The senders' own points of that time stay too, so the records agree with what is stored. A silent or new tenant has [the twins of A33](a33-a-cluster-that-starts-with-its-clocks.md).
+
+Prometheus keeps what has the later date as well. A real Prometheus 3.16.0 took a point 9 minutes ahead, and then refused that series' current point as out of order. I did not step its clock under its rules.
+
+An operator who knows which date was wrong can delete those records and replay the rules.

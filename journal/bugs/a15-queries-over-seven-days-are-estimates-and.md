@@ -2,9 +2,11 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open** in part.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -28,3 +30,9 @@ An exact listing must read a point of each series that it names, which has not b
 ## The test
 
 `TestAListingNamesNoSeriesWithoutAPointInItsRange` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for listings, as Prometheus's own behaviour. A real Prometheus 3.16.0 was given a series with one point 30 minutes old and one current. For the range from 20 to 10 minutes ago, a query found no point, and both `/api/v1/series` and the values of `__name__` named it.
+
+There are no two histories here: reading a point of each series would give an exact list, at the cost of a query. But this is Prometheus's API, whose listings go by chunks. A query such as `count_over_time` gives the exact answer.

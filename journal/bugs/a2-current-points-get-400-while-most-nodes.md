@@ -2,13 +2,15 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
 Harm: Lost data
 
-**This bug is open.**
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
-With most nodes' clocks over 10 minutes slow, current points get 400 unless more senders have the true time than share that clock. Senders are told apart by address, so those behind one proxy count once, and the first to come each lose a request. If no request can be stored at all, a few minutes' points are lost after the first minute, and after an hour the date is believed.
+With most nodes' clocks over 10 minutes slow, current points get 400, as they do from Prometheus, unless more senders have the true time than share that clock. Senders are told apart by address, so those behind one proxy count once, and the first to come each lose a request. If no request can be stored at all, a few minutes' points are lost after the first minute, and after an hour the date is believed.
 
 ## How it showed
 
@@ -33,3 +35,9 @@ One sender agrees with the nodes, and one is an hour ahead of them. In the first
 ## The second reader's verdict
 
 An outside test of the fixes to the clocks read the two histories. Agreed for a tie, one sender against one: until the first 400 the nodes see the same requests, and a 503 that saves the right sender stops the relay, so a design can only choose how long to wait. It also covers the first right sender's lost request, but not right senders that are a majority behind one address (a 503 to one shows that the others keep coming, which one queue would not do), and the cases with no storable request or after an hour rest on the twins in judging-the-date.md.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** It is a clear refusal, nothing is acknowledged, and it is Prometheus's own. A real Prometheus 3.16.0 answered 204 to a point 9 minutes ahead of its clock, and 400, "timestamp is too far in the future", to one 11 minutes ahead. It has no vote that could save the point.
+
+A 503 for every such point would be right for slow nodes, but stops a relay's queue for good in the twin. More right senders behind one address are no proof either: a relay with several queues and several fast agents sends the same.

@@ -2,18 +2,20 @@
 
 Area: Rules and the pager
 
+Fix: none
+
 Harm: False pages
 
-**This bug is open.**
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
-A new cluster or tenant whose nodes' clocks are ahead pages for lack of data, since that looks like slow senders. So does a tenant whose senders all stay silent for a retry horizon and their usual pause after the nodes restart so, since that looks like their death in a stop. A long hold after a correction skips windows.
+A new cluster or tenant whose nodes' clocks are ahead pages for lack of data, since that looks like slow senders. So does a tenant whose senders all stay silent for a retry horizon and their usual pause after the nodes restart so, since that looks like their death in a stop.
 
 ## What is fixed, and what is left
 
 [Each source now confirms a leap](../each-source-confirms-a-leap.md). That ends the cases of a seldom sender, of a tenant half of whose senders share the clocks, and of unmarked queries. `TestNoClocksOutvoteTheSenders` is the oracle.
-That page has the twins of the first two cases that are left. `TestANewClusterThatStartsAheadFollowsItsSenders` is the marked test. Nothing has been tried on the skipped windows.
+That page has the twins of the first two cases that are left. `TestANewClusterThatStartsAheadFollowsItsSenders` is the marked test.
 The sections below are from before.
 
 ## How it showed
@@ -46,3 +48,11 @@ A cluster starts with a date an hour after its logs', and hears no sender for a 
 ## The second reader's verdict
 
 An outside test of the fixes to the clocks read the two histories. Agreed only from the end of the retry horizon to the seldom sender's first request, and only if a dead sender must page that soon: the stored points show that it wrote every four minutes, so a wait of one such interval would tell the two apart, and its first request, an hour behind, does so anyway. The new cluster's twin holds (right nodes with slow senders); the pair does not cover the rest of the marked test's 20 minutes, a tenant half of whose senders share the clocks, the unmarked first 30 s, or the skipped windows.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands** for [the twins](../each-source-confirms-a-leap.md#what-cannot-be-told-apart) of a new tenant and of senders that stay silent.
+
+I tried a new tenant's rules going by its senders' time, as after a leap. That is right for fast nodes. But an exporter whose points are always ten minutes old would then have every page ten minutes later, and a rule about that very lag would never fire. For silent senders, any longer wait is that of a dead host's page after a true stop.
+
+The skipped windows have a fix, and are now [U1504](u1504-a-hold-after-a-correction-skips-windows.md).

@@ -2,7 +2,15 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
+Harm: Lost data
+
 A review of the documents of 1a1dfa2e found it among our limits.
+
+## Known issue
+
+Strings beside numbers, and exemplars that are invalid or over 1 KiB, get 2xx and are not stored. Neither is a point, and Prometheus drops such exemplars too.
 
 ## What was done
 
@@ -32,3 +40,11 @@ To store strings or service checks would be a new feature. Metadata, usage and h
 ## What ended it
 
 A service check is stored as a gauge of its status since 0.5.0. Strings and invalid exemplars are no points, and the manual says where each is reported. Metadata, usage and alert history are written in the background, as the manual says too.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for strings and invalid exemplars. A real Prometheus 3.16.0 answered 204 to a point whose exemplar had 2,000 bytes, stored the point, and dropped the exemplar. It kept a short one.
+
+A string has no value that PromQL could return, so there is no right answer to store. A request with nothing else gets 400. One with numbers too has one status for both: 400 would tell Telegraf that every flush of its stock inputs has failed, though all their points are stored.
+
+`TestAStringThatIsAcknowledgedIsStored` in `test/cluster` is marked as expected to fail.

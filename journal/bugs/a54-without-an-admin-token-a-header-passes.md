@@ -2,9 +2,11 @@
 
 Area: Tenants, strangers and overload
 
+Fix: none
+
 Harm: Access
 
-**This bug is open.**
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -35,3 +37,9 @@ An outside test of the fixes to teams' controls read the two histories. Agreed f
 ## The check that was taken back
 
 Commit 80860169 has an insecure node with `--external-url` refuse a browser under any other public domain. The next commit reverts it. That URL is the senders' address, so a dashboard may rightly use another domain. And it knew a browser by `Accept-Language`, which a proxy passes on and a probe may send. All of those work in 1a1dfa2e.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** Without a token everybody is an administrator, so the header passes nothing that its sender could not lift at `/admin`. A real Prometheus 3.16.0 without authentication answered a query with `Host: other.example`, as an insecure node does.
+
+`--external-url` is no evidence against another name, as the check that was taken back showed. The refusal exists already: a node beyond loopback does not start without credentials unless it is given `--insecure`.

@@ -2,6 +2,14 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
+Harm: Lost data
+
+## Known issue
+
+A request that a small node cannot take even in parts gets 413, so most senders drop its points. Nothing is acknowledged, and the answer names `--memory`.
+
 ## How it showed
 
 A node with 128 MiB answered 413 to a valid remote write of 150,000 points. Prometheus drops such a request, though a larger node would have stored it.
@@ -41,4 +49,10 @@ Commit a1c6ed81 answers a live write with 503 for a tenth of its expired token's
 An expired token's live writes get 503 again, for a tenth of the token's life and a day at most, as in a1c6ed81. Lost points weigh more than a program that renews its token only on 401, and the changelog names that change. Reads and backfill get 401 at once, and so does everything once the token is revoked.
 `TestOnlyTheWritesOfATokenThatHasLatelyExpiredAreToldToTryAgain` has the bounds. The marked test gave its token one second of life, which earns no grace worth the name, so it now has a token of 90 days.
 
-The 413 stays. It is a clear refusal that names `--memory`, nothing is acknowledged, and the 503 in its place was worse (T1183). `TestARequestThatWouldFillASmallNodeIsRefused` asserts it, and the marked test that asked for 204 is gone.
+The 413 stays. It is a clear refusal that names `--memory`, nothing is acknowledged, and the 503 in its place was worse (T1183). `TestARequestThatWouldFillASmallNodeIsRefused` asserts it.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for the 413. Take two histories with the same request at the same node. In one, the operator raises `--memory` within minutes, and a 503 would have saved the points. In the other nobody does, and a 503 stops the sender's queue and holds its tenant's alerts for good.
+
+A grace as for tokens would only put the 413 off, for each such request in turn, with current points behind it. The refusal is clear and acknowledges nothing. The marked test is back, since senders do drop those points.

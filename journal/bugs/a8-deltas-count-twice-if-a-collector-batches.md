@@ -2,9 +2,11 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
@@ -28,3 +30,9 @@ A later outside test read it again. Agreed, for a resource that is repeated to t
 ## The test
 
 `TestAnExportThatIsBatchedWithItsRetryCountsOnce` in `test/cluster` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** The request is all that arrives, and it is the same in both histories. A refusal would drop the ordinary export of every StatsD receiver with two equal clients, which is counted right today. A warning would be on all those right answers for ever, and would not make the wrong count right.
+
+Where a resource names one process, it counts once, now also by `host.id` or `container.id` ([T1427](t1427-a-pid-with-a-host-id-counted-twice.md)).

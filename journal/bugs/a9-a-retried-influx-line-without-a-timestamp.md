@@ -2,9 +2,11 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open.** A review of the documents of 1a1dfa2e found it among our limits.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
@@ -28,3 +30,7 @@ A later outside test read it again. Agreed, for the whole bug, by reading. A ret
 ## The test
 
 `TestALineWithoutATimestampIsStoredOnceIfItIsRetried` in `test/cluster` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** The bytes, the address and the delay can all be the same. The only refusal is that of every line without a timestamp, which line protocol allows and the manual accepts. The promise that a retry is stored once is about a series and a timestamp, and such a line has none.

@@ -100,3 +100,11 @@ The two read the same objects at the same address in both, and the third is sile
 ## The second reader's verdict
 
 The reader of the two histories was an outside test of the fixes to the operator's tools. Not a proof: the evidence is the same (for an exact copy at the same address), but the two need different answers only once the disks are full. Keeping the files while there is room is right in both, and the third node's return, finding no such block, then tells them apart; so it covers only an outage that outlasts the free space.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict does not stand,** so the bug stays open. The two histories leave the same evidence, but one action is right in both until the disks are full: to keep the files. The third node's return then tells them apart.
+
+The fix is to count a silent replica as objecting for as long as the disk has room to spare, say while it is under half full, and to drop the oldest copies first beyond that. That is no small change. A dispute also stops a follower's adoption of a list, so keeping a file must first be parted from disputing it. And a node that is down then costs its fellows disk space.
+
+What would be left has no fix: a copy at every replica, an only replica, and an outage that outlasts the room.

@@ -2,9 +2,11 @@
 
 Area: Joining, replacing and recovering
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -89,3 +91,9 @@ The bucket's copy of the catalog lists the revoked tokens, about ten seconds aft
 From cluster version 11, a revived catalog marks every token [unconfirmed](../restored-tokens.md). It may write, so no sender loses points, and its other calls get 503 until `tidemark token confirm`. That is safe in both histories, but for the writes of a revoked sender. `TestARevocationThatOnlyLostNodesKnewOfLetsNobodyRead` shows it.
 
 So does a cluster that finds a later catalog in its bucket, also if that differs only in a token. `TestAnOldDiskThatLacksOnlyARevocationLetsThatTokenReadNoMore` shows it.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for deletions. No disk that is left knows of them, so only their author does. The answers are marked until the operator accepts the loss, and `recover` says to repeat them.
+
+Tokens have the fix that the earlier reader asked for. A revoked token can still write until it is revoked again, since refusing that would lose the points of every honest sender in the first history.

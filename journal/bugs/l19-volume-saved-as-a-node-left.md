@@ -2,9 +2,11 @@
 
 Area: Joining, replacing and recovering
 
+Fix: none
+
 Harm: Lost data
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -85,3 +87,9 @@ The reader of the two histories was an outside test of the fixes to the operator
 ## The chart's second volume
 
 Each pod of the chart now has a claim `state`, which `XDG_STATE_HOME` names, so a data volume that is rolled back alone is noticed there too. `TestTheProgressFileHasAVolumeOfItsOwn` checks the rendered chart. What is left is the whole machine, whose two histories are above.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for a whole machine. I looked for evidence outside the two disks. The clocks show the same gap in both histories. Senders keep no record of what was acknowledged. A bucket helps only once something later is sealed, and then [opens a recovery](../open-recoveries.md).
+
+A mark on every answer after a restart beside a silent node would be true in both. But one dead node and one restart are within the promise, which then demands complete answers within ten seconds. The second history has two faulty replicas of three.

@@ -2,13 +2,15 @@
 
 Area: Joining, replacing and recovering
 
+Fix: none
+
 Harm: Lost data
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
-With `--replicas 1`, or if most disks are old, a rolled-back volume loses acknowledged writes, and answers are "complete".
+With `--replicas 1`, or on most of a partition's nodes, a machine that is rolled back together with its progress file loses acknowledged writes, and answers are "complete" while the nodes that know better are down.
 
 ## As it was closed
 
@@ -55,3 +57,7 @@ It has the same bytes in both, and every other node is silent in both. That hold
 ## The second reader's verdict
 
 The reader of the two histories was an outside test of the fixes to the operator's tools. Sound for `--replicas 1` with a whole machine put back, every other node silent and nothing later in a bucket. It does not cover a volume rolled back alone, which a progress file elsewhere tells apart, and "most disks are old" needs L19's histories and not these.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for a whole machine, by the same search as for [L19](l19-volume-saved-as-a-node-left.md). With one replica there is no majority that could be right. A volume that is rolled back alone is no part of this: its progress file is ahead of it, and the node stops or waits.

@@ -2,9 +2,11 @@
 
 Area: Checking the fixes
 
+Fix: none
+
 Harm: Wrong answers
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -80,3 +82,14 @@ For a clock that is behind, we let no window go by a half whose last point the m
 ## How it was attacked
 
 A second reader checked the proof, and it holds if a rate uses no point after its own time, as in PromQL. A rule that waited for the point at 319 s could avoid all three faults at 316 s. But it would show rises before they happened, and stretch them less than one server, which is [Q51](q51-a-pair-shows-a-burst-lower.md). The proof covers neither marked test's own case. Those rest on the attempts that failed.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for all four rows. I checked the bounds that the earlier reader drew.
+
+- **A burst.** The proof holds for any design with one value at each step that reads no later point. Keeping a rule to one half cannot help once that half is dead.
+- **The clocks.** An earlier overlap shows only the order of the halves' scrapes, unless a counter rises evenly, which nothing promises. So a difference of less than their distance leaves no trace.
+- **A reset.** An earlier overlap shows that the halves read one counter. But a burst and a clock that is 3 s ahead [give the same fall](q514-a-reset-gives-counters-different-edges.md#what-no-design-can-mend).
+- **`up`.** The slow half's next scrape says nothing of the time before it. To wait for it delays the page, and does not tell an outage that has ended from the fast half's own trouble.
+
+A mark would be on every answer across a takeover, and a rule would still have to page or not.

@@ -2,11 +2,15 @@
 
 Area: Rules and the pager
 
-**This bug is open.** It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
+Fix: none
+
+Harm: False pages
+
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
 
 ## Known issue
 
-An outside Alertmanager mutes by the present. If a silence, a time interval or an inhibition ends before a late alert or its resolution arrives, the alert pages, though it would not have on time. A resolution that arrives late into a silence is not passed on. A tenant's own pager has neither fault.
+An alert pages at an outside Alertmanager if its silence, time interval or inhibition ends while the alert's end is still awaited. On time it would have ended in the mute. A tenant's own pager does not have this fault.
 
 ## The cause
 
@@ -32,3 +36,9 @@ They do not cover a page that is over before it is sent. That part could be fixe
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed for an alert whose end is still awaited when the mute ends. It covers neither a page that is over before it is sent (as the page says) nor the resolution that arrives late into a silence, which the page should also name as uncovered.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands** for an alert whose end is awaited. To mute it Tidemark would have to write a silence into another team's Alertmanager, and that would hold the due page of the second history.
+
+The page that is over before it is sent, and the late resolution, have fixes. They are now [U1501](u1501-a-late-page-that-was-muted-throughout.md), and the marked test here keeps only the awaited cases.

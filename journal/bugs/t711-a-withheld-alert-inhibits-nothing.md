@@ -2,11 +2,15 @@
 
 Area: Rules and the pager
 
-**This bug is open.** The outside test that found [T312](t312-inhibition-loses-late-pages.md) saw it once.
+Fix: none
+
+Harm: False pages
+
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). The outside test that found [T312](t312-inhibition-loses-late-pages.md) saw it once.
 
 ## Known issue
 
-An alert inhibits others only once its own data has come. So a true warning whose data is whole can page during a cut, or just after one, though a late critical alert would have inhibited it.
+A true warning whose data is whole can page while the points of a critical alert that would have inhibited it are still awaited.
 
 ## The cause
 
@@ -30,3 +34,9 @@ At 200 Tidemark has the same points in both. A narrower wait would only make the
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed while the source's points are missing. It does not cover all of "just after" a cut: once the points are stored and only the source's rule is behind, those points tell the histories apart.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands** while the source's points are missing. Only waiting tells the histories apart, and the second may never end, so the true warning would be hours late because of data that it does not read.
+
+The time just after a cut has a fix, and is now [U1502](u1502-an-inhibitor-whose-rule-is-behind.md).

@@ -49,3 +49,9 @@ A longer history for slow targets has not been tried, nor has another way to mat
 ## The test
 
 `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries` is marked as expected to fail. The other cases have no test.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict does not stand,** so the bug stays open. The two histories differ at 15 s, when half a scrapes or does not. They are twins only for a rule that must answer at 10 s, and a rule may wait.
+
+The fix: a series that only the other half has counts as late until the preferred half's next scrape is due and behind the watermark. If that scrape never comes, the series is shown from its own first point. That delays such a page by up to an interval, and loses none. It changes how a step chooses its half, which must then read beyond its own time, so it is no small change. The other cases never had two histories.

@@ -2,13 +2,15 @@
 
 Area: Rules and the pager
 
+Fix: none
+
 Harm: Lost pages
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
-A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless an option is set. Of a long flapping alert only 5 to 10 min are replayed.
+A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless `alertmanager_wait_seconds` is set.
 
 ## As it was closed
 
@@ -99,3 +101,9 @@ This does not cover the flapping alert. Its replay is cut short by choice, since
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed where status and silences are both hidden: one history needs 15 minutes of firing, the other at most 10, and the answers are the same. It does not cover the flapping alert, as the page says.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for a hidden status. Alertmanager answers 200 to a post whatever its routes do, so the posts show nothing. To refuse such an Alertmanager would lose every page, where today one with the default intervals loses none. `alertmanager_wait_seconds` asks the one who knows.
+
+The flapping alert has no two histories, and is now [U1503](u1503-early-spells-of-a-flapping-alert.md).

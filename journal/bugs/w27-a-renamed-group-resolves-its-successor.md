@@ -2,9 +2,11 @@
 
 Area: Rules and the pager
 
+Fix: none
+
 Harm: Lost pages
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -115,3 +117,7 @@ Tidemark sees no answer in both. Alertmanager's API has no way to make a post co
 ## The second reader's verdict
 
 An outside test of the fixes to teams' controls read the two histories. Agreed: a lost post and a queued one look the same, and no finite wait serves both. It covers that a false resolution happens, and not how long it lasts.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands.** Reading the alert back shows only that the resolution has not arrived yet, which is so in both histories. Alertmanager merges a post by its own time of arrival, so no field of the new page can outrank it. Other labels for the new page would escape it, but would also escape the team's silences and grouping.

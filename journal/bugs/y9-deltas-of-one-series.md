@@ -2,9 +2,11 @@
 
 Area: Queries, the UI and the commands
 
+Fix: none
+
 Harm: Lost data
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue
 
@@ -118,3 +120,9 @@ A second reader ran the first case again, and it passed. The fix made a retry in
 Reading back is newer. A second reader sent sums with awkward values, such as NaN and -0, stale markers, and exponential histograms whose scales and buckets change, from four days old to five minutes ahead. They sent them all again once they were in blocks, after a resharding, while leaders changed, after restarts, and to a cluster that was restored from a backup. Every retry got 200, and every request with other values for those times was refused. That is now `TestARetryOfDeltasIsNeverTakenForAConflict` in `test/cluster`. They did not run a real Collector.
 
 Origins are newer still. A second reader took them out, and both tests failed. On three real nodes they sent 3,000 sums and as many classic histograms, and then nine overlapping parts of those through each node in turn. Every such retry got 200, and every equal delta with another start time got 400. The second checker's story `deltas` held, and so did the slow tests of OTLP's memory. After a deletion a delta got a false 400, which was [Q41](q41-a-delta-after-a-deletion-got-400.md). Their runs of the rolling upgrade are on the page of [P32](p32-a-pairs-rate-dips.md#how-it-was-attacked). Its load has no deltas, so nodes of two releases were checked only by reading.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The verdict stands,** for the count. Neither OTLP nor Datadog's format has an id for a request. The connection is no evidence, since a Collector has one for all its clients and a proxy reuses its own. The delay is none either: a queue can hold a second export for as long as a backoff holds a retry.
+
+A 400 for the repeat would report a stored retry as lost. The warning to the sender and in answers is true in both histories, and is built.

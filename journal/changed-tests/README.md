@@ -23,6 +23,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Real agents in a rolling restart](agents-in-a-rolling-restart.md)
 - [Buckets of old cluster versions](buckets-of-old-cluster-versions.md)
 - [Catching up while connections come and go](catching-up-with-sweeps.md)
+- [Changes since 9bd76629 that had no page](changes-that-had-no-page.md)
 - [Tests under confirmation](confirmation.md)
 - [The tests of a pair's rates across a takeover](edges-of-a-pair.md)
 - [The tests of expressions that got plans](expressions-that-got-plans.md)

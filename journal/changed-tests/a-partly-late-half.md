@@ -12,4 +12,8 @@ The new test has the same two series and the same expression, with a held waterm
 
 `TestNoHalfIsPassedOverUntilTheUpgradeIsFinalized` plays the same history at cluster version 10, where the fix is off, and sees the mixed halves.
 
-Second reader: not yet.
+## The second reader's verdict
+
+Agreed. The old test asked a graph to leave out a whole series' points on no evidence that any were late. That is now [a stated limit](../../docs/guarantees.md#limits-of-a-pair), for steps beyond the watermark. What can page is a rule, and the new test has it.
+
+It cannot pass by withholding everything: with one late half no host may lag, and with two it counts the steps that must still come.

@@ -15,4 +15,15 @@ These took a step that is now refused or that waits for the operator, or asserte
 | `TestATokenEndsWithTheTokenThatMadeIt` | Marked for [A51](../bugs/a51-a-token-outlasts-the-token-or-signin.md). It asked for 401 | `TestATokenIsSuspendedWithTheTokenThatMadeItUntilItIsAdopted` asks for 503, which also gives no access, and then adopts the token |
 | `TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored` | Marked for A74. It asked for 204 | Deleted. The 413 stays, and `TestARequestThatWouldFillASmallNodeIsRefused` asserts it for the same request |
 
-Second reader: not yet.
+## The second reader's verdict
+
+| Test | Verdict |
+|---|---|
+| `TestAnOldDiskOnANewMachineGivesNoShortAnswer` | Agreed. The history is the same, and a 503 with the wait in the log is more than "whole or marked" |
+| `TestAnOldDiskOnANewMachineGrowsASecondTime` | Agreed. It asserted a fault. The new one ends with the same check of the points |
+| `TestInitFoundsNoSecondClusterWhileTheFirstIsDown` | Agreed, though it covers less. Without a bucket, `init` still founds a second cluster, as [the guarantees](../../docs/guarantees.md#a-node-that-began-alone) say. A person must now ask for that, since the chart has no job for it |
+| `TestSendersThatComeBeforeARestoreAreCountedOnce` | Agreed. The oracle and its cases are the same. A cluster that was founded without `--from` still has the fault and exits with 3, which `TestARestoreThatChangesHowSeriesAreNamedSaysSoAndTouchesNone` demands as before |
+| `TestARecoveryRepeatsTheRevocationsThatOnlyTheBucketKnowsOf` | Agreed. Only the kept token is confirmed, and the revoked one must get 401 and not the 503 of an unconfirmed one |
+| `TestASenderWithAnExpiredTokenIsToldToKeepItsPoints` | Agreed. A token of one second was only a way to get an expired one. It is no longer marked, and a table in `access` has both sides of each bound |
+| `TestATokenEndsWithTheTokenThatMadeIt` | Agreed. The token reads nothing either way, and the new test adds that a stranger cannot adopt it |
+| `TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored` | Put back, with its mark. Senders still drop those points, so [A74](../bugs/a74-an-expired-token-or-a-small-nodes.md) is listed as a limit |

@@ -8,4 +8,10 @@
 | `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` | Lost its mark. Its last step sends 120 series and not 80 | It took 80 series to exceed a limit of 100, since the renamed 70 counted too. Nothing is renamed now. It still requires the refusal, and all of the first 70 |
 | `TestTheRelayCountsSampledLinesExactly` | Removed, with the StatsD part of the other test of the relay | The relay [no longer takes StatsD](../bugs/t927-the-relay-miscounts.md) |
 
-Second reader: not yet.
+## The second reader's verdict
+
+| Test | Verdict |
+|---|---|
+| `TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` | **Not agreed.** It passed at 9bd76629 and demands what is still promised, so this is a step back in the product. Its demand is unchanged, and the bug has its page and its harm. The ratio is stricter |
+| `TestAChangeOfTagsNeedsNoRoomForTheSeriesThatItRenames` | Agreed. 80 series fit a limit of 100, so the old refusal would now be wrong. It still counts the first 70, and now also bounds the total |
+| `TestTheRelayCountsSampledLinesExactly` | Agreed. It was marked, and tested a part of Telegraf that the relay no longer has. The relay's Graphite keeps its exact counts |

@@ -17,4 +17,18 @@
 | The tests of the restore's mending: all of `restore_proof_slow_test.go` and `replay/proof_test.go`, those in `restore_records_slow_test.go`, `TestARestoreFromTheBucketThatIsKilledAfterItsOwnDeletionIsRunAgain` and `TestRulesAreNotTrustedWithABackupFromBeforeDeletionsWereCounted` | They checked what a restore deleted, and what it named | A restore deletes nothing. Four tests in `restore_records_slow_test.go` compare the same six metrics with their expressions, after an edit, an edit in the lost time, a deletion and a reset |
 | `TestTheHeadKeepsEverySealedPointThroughAnyHistory` | | It shares its code with the new oracle. It no longer looks for the blocks of a list without tenants, and it reads the bucket after every conditional write |
 
-Second reader: not yet.
+## The second reader's verdict
+
+| Tests | Verdict |
+|---|---|
+| Those that now accept the loss first | Agreed. The old ones demanded a complete answer where points may be missing. The counts are the same |
+| Those that discard, and the one that counts in a marked answer | Agreed. No restore can help them pass |
+| Those in which a copy deleted | Agreed. The refusal is checked, and then what the original keeps. The story `shared-bucket` no longer looks at the heads, and restores nothing from them, so only the 409 and the head's oracle guard D12's second half |
+| `TestACopyWithAShorterRetentionExpiresNothingInTheOriginalsBucket` | Agreed. An acceptance brings no point back |
+| `TestARestoreFromTheBucketBringsNoDeletedPointOfABlockThatWasSetAside` | Agreed. The deleted points must still be gone after each later restore |
+| The two that accept before they wait | Agreed. The rules now wait for the acceptance |
+| The marked tests of T1303, A53 and A11 | Agreed. Each demanded one side of two histories with the same evidence |
+| `TestTheHeadKeepsEverySealedPointThroughAnyHistory` | Agreed. It makes the same draws. Its one new exception, `undeleted`, stays empty in this test. A list now counts only for the tenants that it names, as in a restore |
+| The tests of the restore's mending | **Agreed but for one.** Most checked that the mending destroyed nothing, and nothing deletes now. Of the four new tests, two compare all six metrics, and two look at one |
+
+The one is `TestARestoreRecordsNothingFromPointsThatWereDeletedAfterTheBackup`. That no record counts a deleted point is still wanted, and no new test had its history. It is back as `TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup`, and fails: [U1500](../bugs/u1500-rules-record-points-that-a-restore-brought-back.md).

@@ -12,4 +12,11 @@ Date: 2027-01-10. Status: current.
 | `TestShortOutagesPutOffNoExpiryUntilTheyAddUp` | Replaced by `TestNoOutageCountsTowardsAnAge` | It asserted the grace, which was K19 |
 | The other tests that allowed for `timeline.Grace` | Allow for nothing | They are stricter by 15 minutes |
 
-Second reader: not yet.
+## The second reader's verdict
+
+| Test | Verdict |
+|---|---|
+| `TestABacklogThroughATrueStopConfirmsTheDateForATenantThatIsAlwaysLate` | Agreed. Its tenant was not always late, and the test demanded that another tenant speak for it. That history now has pages ten minutes later, as [the twins](../each-source-confirms-a-leap.md#what-cannot-be-told-apart) say. The limit is the same, and is checked more often |
+| The test cluster | Agreed. It does what a partition and a node do |
+| `TestNodesThatRestartAheadKeepTheTrueTimeOrMarkTheirAnswers` | Agreed, and stricter. The seeds are the same, and the exception for fast clocks is gone. The other marked tests of A33, T1223 and K19 have moved, and lost their marks |
+| `TestShortOutagesPutOffNoExpiryUntilTheyAddUp`, and those that allowed for the grace | Agreed, and stricter |

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAnExportIsToldOfTheExemplarsThatAreLeftOut(t *testing.T) {
@@ -37,6 +39,17 @@ func TestAServiceCheckThatIsAcknowledgedIsStored(t *testing.T) {
 	require.Equal(t, 2.0, instantValue(t, n.URL, `db.up{host="a"}`))
 }
 
+func TestAStringThatIsAcknowledgedIsStored(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A5", "the string is not stored") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	a := postUntilFinal(t, n.URL+"/api/v2/write", `system,host=a load=1,uptime="3 days"`)
+	require.Equal(t, http.StatusNoContent, a.status, a.body)
+	require.Equal(t, 2, pointsIn(t, n, "default", `{host="a"}[1h]`), "the string is not stored")
+}
+
 // The sender's operator has forgotten to replace its token, and will do so within the hour.
 func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
 	t.Parallel()
@@ -49,4 +62,14 @@ func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
 	a := post(n.URL, pointOfEachHost("up", 1, time.Now()), bearer(token)...)
 	require.Equal(t, http.StatusServiceUnavailable, a.status, "senders drop what gets this status")
 	require.Contains(t, a.body, "the token expired at")
+}
+
+// A larger node would store it.
+func TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A74", "all that this node's --memory allows one request") {
+		return
+	}
+	a := postUntilFinal(t, start(t, 1, "--memory=128MiB").Nodes[0].URL+"/api/v2/write", tooLargeForASmallNode())
+	require.Equal(t, http.StatusNoContent, a.status, a.body)
 }

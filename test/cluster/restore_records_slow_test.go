@@ -223,6 +223,37 @@ func TestEachOfTwoLostEditsCounts(t *testing.T) {
 	requireLostEditsCount(t, []string{"later", "latest"}, func(team) {})
 }
 
+// The survivor has applied the deletion. The operator repeats it as soon as that is allowed, as the manual says.
+func TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U1500", "a deleted point is counted") {
+		return
+	}
+	c, place := start(t, 3), t.TempDir()
+	survivor := c.Nodes[2]
+	m := team{t, survivor.URL, "a"}
+	m.backfillLines(fmt.Sprintf("orders,is=good total=1 %d\norders,is=bad total=1 %[1]d", time.Now().Add(-10*time.Minute).UnixNano()))
+	shell{node: survivor}.run(t, "backup "+place, 0)
+	c.Nodes[0].Kill() // So the deletion needs the survivor.
+	deletion := "/api/v1/admin/tsdb/delete_series?match[]=" + url.QueryEscape(`{is="bad"}`)
+	m.must("POST", deletion, "")
+	m.recordOrders()
+	m.awaitWindow(time.Now())
+	c.Kill()
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
+	m.awaitOwed()
+	shell{node: survivor}.run(t, "restore "+place, 0)
+	if m.call("POST", deletion, "").status/100 != 2 {
+		acceptLoss(t, c.Nodes[2:])
+		m.awaitWindow(time.Now())
+		m.must("POST", deletion, "")
+	}
+	acceptLoss(t, c.Nodes[2:])
+	for _, point := range m.storedUpTo("orders:all", m.awaitWindow(time.Now()))[0].Values {
+		require.EqualValues(t, 1, point.Value, "a deleted point is counted at %v", point.Timestamp)
+	}
+}
+
 func TestRulesRecordTheLostTimeOfAResetOnceTheBucketIsRestored(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()

@@ -1,0 +1,23 @@
+# U1501: a late page that is over is sent, though it was muted throughout
+
+Area: Rules and the pager
+
+Harm: False pages
+
+**This bug is open.** It is the part of [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) that has a fix.
+
+## Known issue
+
+A late alert that is already over when it is sent pages at an outside Alertmanager, though a mute that has ended covered all of it. A resolution that arrives late into a silence is not passed on. A tenant's own pager has neither fault.
+
+## The fix that is left to build
+
+Before it sends a page that is over, the dispatcher knows its start and its end. Where Alertmanager shows its configuration and its expired silences, those say whether every route was muted throughout. Such a page can be listed in a report, and not sent. If the silences cannot be read, it is sent as today.
+
+The late resolution can be put off until the silence has ended. Alertmanager then passes it on, if its group has heard of the alert.
+
+Both are by reasoning.
+
+## The test
+
+`TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatIsOver` in `internal/ruler` is marked as expected to fail.

@@ -1,0 +1,17 @@
+# U1503: the early spells of an alert that flapped through a long hold are passed over
+
+Area: Rules and the pager
+
+Harm: Lost pages
+
+**This bug is open.** It is the part of [W23](w23-a-long-group-interval-outside.md) that has a fix.
+
+## Known issue
+
+Of an alert that flapped through a long hold, only the last 5 to 10 minutes of firing are replayed, and its earlier spells page nobody. No test shows it yet.
+
+## The fix that is left to build
+
+The ruler knows every spell, so there are no two histories. To replay them all would hold up the alert's next punctual page, which is why they are passed over. One report can list them, as `TidemarkEarlierBreach` lists the spells that late points reveal.
+
+The scenario `flapping` in `internal/ruler` asserts what happens today. The alert does page, for its last spells, and `ALERTS` has all of them.
