@@ -44,3 +44,7 @@ One run each, on a machine that many other tests shared:
 The larger restore first had 3.2 million series in after 9 minutes, and had all but stopped. A request's series were of all days, so each was compared with all that had been restored: 87% of the node's time. A restore now sends series in the order of their first days, which by itself let it end.
 
 `TestOnlyWhatOldBackfillAloneHasWrittenIsHistory` compares a shard with a map over 50 random histories. `TestARestoreOfMoreSeriesThanFitIntoMemoryRefusesNoLiveSender` has real processes.
+
+## A second look
+
+Somebody who had not written this restored 20,000 ended series from a backup of 9bd76629 into three nodes, with a `max_series` of 400. A live sender had 200 series, half of them in the backup, and took up 80 more. It was never refused: not after all nodes were killed, nor after one got an empty disk and the restore ran again. Writes to 3,000 restored series stopped at 400. Counts were exact, also after a deletion.

@@ -81,4 +81,6 @@ Somebody who had not written this went through ordinary life on real processes, 
 | A rehearsal beside the original | A recovery opened ([U111](bugs/u111-a-rehearsal-opened-a-recovery-on-the-original.md)) |
 | Two of three nodes lost, by the manual | Right with the bucket. Without it, only `--discard` ended the recovery ([U112](bugs/u112-a-differing-value-kept-a-recovery-open.md)), and `status` was silent ([U113](bugs/u113-a-recovery-stayed-open-unseen.md)) |
 
+The rule against deletions also had to give way for what a backup brings back ([U1500](bugs/u1500-rules-record-points-that-a-restore-brought-back.md)).
+
 Both false recoveries came from the comparison of catalogs. It had been built to decide whether to keep an object, where a false alarm cost nothing.

@@ -34,7 +34,7 @@ Three things were not in the plan:
 | Waiting, without that memory | 224 |
 | Waiting, with it | 8 |
 
-So a cluster in which every tenant waits asks less than in health. It has up to twice as many lanes. [A second look](#a-second-look) measured that.
+So a recording rule that waits asks less than in health. But there are up to twice as many lanes. [A second look](#a-second-look) measured that.
 
 ## Taking a rule up again
 
@@ -53,3 +53,15 @@ That misses a rule which was changed before the replay, and that is the usual re
 ## A second look
 
 Somebody who had not written this tried it on real processes. With a backup or the bucket restored, the records had no hole but where no point had been saved. A group that was saved again before the restore doubled the lost time ([U114](bugs/u114-a-group-saved-again-doubled-the-lost-time.md)).
+
+One node of four processors then had 30,000 tenants in 64 partitions, and was started from an old disk. Each tenant had no series and one group, every 30 s: a recording rule, an alert on its record and another alert. This is one run, on a busy machine.
+
+| State | Cores | Memory in GB |
+|---|---|---|
+| Health | 0.8 | 1.5 |
+| Eight minutes of waiting | 1.3 to 1.9, and 0.8 in the first minute | 2.1 to 2.4 from the second minute |
+| Making that up | 2.3 to 2.6 | 2.2 to 2.4 |
+
+So fewer queries for records do not make waiting cheaper than health. We put that down to the second lane, and did not trace it. The acceptance took 0.2 s, and 90 of 100 sampled tenants were current within two minutes of it.
+
+`TidemarkAlertsDelayed` was posted only about 500 times a minute, since notices have a fixed part of a node. The last tenant of such a node would hear after an hour, so `tidemark status` is what tells the operator.

@@ -23,7 +23,7 @@ const (
 
 func deleteCommand(c *invocation) *cobra.Command {
 	var start, end string
-	var yes bool
+	var yes, afterRestores bool
 	var cmd *cobra.Command
 	cmd = action("delete SELECTOR...", "Delete the points of the series that match any selector", 1, many, func(selectors []string) error {
 		form := url.Values{"match[]": selectors}
@@ -46,6 +46,9 @@ func deleteCommand(c *invocation) *cobra.Command {
 		if err := c.findTenant("/api/v1/status/tenant"); err != nil {
 			return err
 		}
+		if afterRestores {
+			form.Set("after_restores", "true")
+		}
 		if _, err := c.send(http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+form.Encode(), nil); err != nil {
 			return err
 		}
@@ -54,6 +57,7 @@ func deleteCommand(c *invocation) *cobra.Command {
 	cmd.Example = `  tidemark delete --tenant team-a 'session_bytes{job="shop"}' --yes`
 	cmd.Flags().StringVar(&start, "start", "", "the first time to delete, in RFC 3339 or Unix seconds (default the earliest)")
 	cmd.Flags().StringVar(&end, "end", "", "the last time to delete (default the latest)")
+	cmd.Flags().BoolVar(&afterRestores, "after-restores", false, "delete although a recovery is open, since nothing more will be restored")
 	cmd.Flags().BoolVar(&yes, "yes", false, yesHelp)
 	return cmd
 }

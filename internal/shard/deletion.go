@@ -32,6 +32,8 @@ type Deletion struct {
 	ReplicaLabel *string
 	// Serials, in order, are those of the matching series that replicas may have in memory. See Shard.Prepare.
 	Serials []uint64
+	// AfterRestores says that the caller is done with the restores of an open recovery. It is not encoded.
+	AfterRestores bool
 }
 
 // storedSelectors returns selectors of the stored labels of the series that the deletion means.

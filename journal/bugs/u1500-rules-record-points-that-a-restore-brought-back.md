@@ -2,14 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Wrong answers
-
-**This bug is open.**
-
-## Known issue
-
-After a recovery, rules record their owed windows from points that were deleted after the backup which is restored. Those cannot be deleted again until the loss is accepted, and by then the rules have read them. Delete them then, and [replace the records](../../docs/backup.md#what-is-recorded-after-a-recovery).
-
 ## How it showed
 
 Release 0.4.0 had a test that a restore records nothing from such points. It [went with the restore's mending](../changed-tests/open-recoveries.md), and a second reader played its history again on three real nodes.
@@ -18,12 +10,12 @@ A tenant had two series and a backup, and deleted one of them. Two nodes were lo
 
 ## The cause
 
-A backup brings back what was deleted after it was taken, and the manual says to delete that again. But [an open recovery](../open-recoveries.md) refuses every deletion, and its end [starts the owed windows](../rules-owe-the-lost-time.md) at once. No order of the operator's steps gives the right records.
+A backup brings back what was deleted after it was taken, and the manual says to delete that again. But [an open recovery](../open-recoveries.md) refused every deletion, and its end [starts the owed windows](../rules-owe-the-lost-time.md) at once. No order of the operator's steps gave the right records.
 
-## The fix that is left to build
+## What fixed it
 
-Admit a deletion while the recovery is open, if its request says that the restores are done, no list that is set aside has the tenant's points, and it selects no recorded metric. Where lists are set aside, closing them must become a step before the one that lets the rules go on.
+A deletion with `after_restores` passes an open recovery, and the manual now puts it before the acceptance. If lists that are set aside have the tenant's points, they must have been restored, and the deletion first takes the tenant out of them. It is refused if it may select what an owing rule records, since that was [T1525](t1525-a-restore-records-a-deleted-metric-again.md).
 
-## The test
+The restore cannot leave those points out by itself, because the cluster keeps no deletion's selectors.
 
-`TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup` in `test/cluster` is marked as expected to fail.
+`TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup` plays the history above, and `TestADeletionAfterTheRestoresIsNotUndoneByAnother` one with a list.

@@ -7,6 +7,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
+- [A member's copy, and a deletion that is repeated](a-members-copy-and-a-repeated-deletion.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
 - [A node without a majority tells the operator](a-node-without-a-majority.md)

@@ -86,3 +86,26 @@ func TestARecoveryThatStaysOpenForATenantIsNamed(t *testing.T) {
 	require.Zero(t, pointsIn(t, n, "a", "m[1h]"))
 	require.JSONEq(t, "[]", call("GET", n.URL+"/admin/recovery/open", "").body)
 }
+
+// The list that is set aside has the points, so the deletion must wait for its restore, and then take the tenant out of it.
+func TestADeletionAfterTheRestoresIsNotUndoneByAnother(t *testing.T) {
+	t.Parallel()
+	bucket := "file://" + t.TempDir()
+	n := clustertest.Start(t, sealingInto(bucket, 1)).Nodes[0]
+	sh := shell{node: n}
+	sealMore(t, n, bucket, "a")
+	n.Stop()
+	sh.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	sealMore(t, n, bucket, "after")
+
+	const deletion = "delete m --tenant a --yes --after-restores"
+	eventually(t, func(t *assert.CollectT) { sh.run(t, deletion, 1, "set aside") })
+	sh.run(t, "restore --from-bucket "+bucket, 0)
+	require.Equal(t, 10, requireMarked(t, n, "a", "m[1h]"))
+	requireOpenRecovery(t, n, "a", "m")
+	eventually(t, func(t *assert.CollectT) { sh.run(t, deletion, 0) })
+	sh.run(t, "restore --from-bucket "+bucket, 0)
+	require.Zero(t, requireMarked(t, n, "a", "m[1h]"))
+	acceptLoss(t, []*localcluster.Node{n})
+}

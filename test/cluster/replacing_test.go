@@ -149,6 +149,7 @@ func TestACopyThatStartedBeforeItsOriginalStops(t *testing.T) {
 	copied.Kill()
 	c.Stop()
 	require.NoError(t, copied.RestoreDisk(c.Nodes[0].Data))
+	copied.Command = append(copied.Command, "--cluster-id", c.ID)
 	require.NoError(t, copied.Start())
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, call("GET", copied.URL+"/metrics", "").body, "tidemark_raft")

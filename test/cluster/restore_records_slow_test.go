@@ -226,9 +226,6 @@ func TestEachOfTwoLostEditsCounts(t *testing.T) {
 // The survivor has applied the deletion. The operator repeats it as soon as that is allowed, as the manual says.
 func TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "U1500", "a deleted point is counted") {
-		return
-	}
 	c, place := start(t, 3), t.TempDir()
 	survivor := c.Nodes[2]
 	m := team{t, survivor.URL, "a"}
@@ -243,11 +240,8 @@ func TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup(t *testing.T) 
 	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
 	m.awaitOwed()
 	shell{node: survivor}.run(t, "restore "+place, 0)
-	if m.call("POST", deletion, "").status/100 != 2 {
-		acceptLoss(t, c.Nodes[2:])
-		m.awaitWindow(time.Now())
-		m.must("POST", deletion, "")
-	}
+	require.Contains(t, m.call("POST", deletion+"&after_restores=true", "").body, "name only metrics that no rule records")
+	m.must("POST", "/api/v1/admin/tsdb/delete_series?after_restores=true&match[]="+url.QueryEscape(`orders_total{is="bad"}`), "")
 	acceptLoss(t, c.Nodes[2:])
 	for _, point := range m.storedUpTo("orders:all", m.awaitWindow(time.Now()))[0].Values {
 		require.EqualValues(t, 1, point.Value, "a deleted point is counted at %v", point.Timestamp)

@@ -35,6 +35,7 @@ func (a api) deleteSeries(q *request) (*response, error) {
 
 func (a api) deleteMatching(q *request) error {
 	q.require("match[]")
+	afterRestores := q.boolean("after_restores", false)
 	search, _, err := q.search(a.Engine)
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func (a api) deleteMatching(q *request) error {
 		return err
 	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{
-		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT,
+		Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT, AfterRestores: afterRestores,
 	})
 	if errors.Is(err, shard.ErrDeletionTooLarge) {
 		q.fail("match[]", "%v", err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/rules"
@@ -44,18 +45,35 @@ func (s *Service) AdmitDeletion(ctx context.Context, t *tenant.Tenant, d shard.D
 	}
 	at := max(found.latest(partitions...), t.LatestLoss())
 	const wayOn = "an administrator first restores what can be, and then runs tidemark tenant set %s loss_accepted_until=$(date +%%s)"
-	if at != 0 && !t.Settings.AcceptsLoss(at) {
+	isOpen := at != 0 && !t.Settings.AcceptsLoss(at)
+	if isOpen && (!d.AfterRestores || s.cfg.Catalog.Versions().Current.WritesV10()) {
 		return refusef("nothing has been deleted, since the recovery of %s is still open, and a restore could bring the points back; "+wayOn, date(at), t.ID)
 	}
+	hasLists := false
 	for p, r := range found.replies {
-		if slices.ContainsFunc(r.Asides, func(a shard.Aside) bool { return s.isOwed(a, t.ID) }) {
+		if !slices.ContainsFunc(r.Asides, func(a shard.Aside) bool { return s.isOwed(a, t.ID) }) {
+			continue
+		}
+		if hasLists = true; !isOpen || t.RestoredThrough < found.latest(partitions...) {
 			return refusef("nothing has been deleted, since partition %d has points set aside in the bucket that a deletion would not reach; "+wayOn, p, t.ID)
 		}
 	}
 	if found.pending != nil {
 		return fmt.Errorf("nothing has been deleted yet, so send the request again: %w", found.pending)
 	}
-	return s.checkRules(ctx, t.ID, d, min(at, d.MaxT))
+	group, metric := s.owingRule(ctx, t.ID, d, min(at, d.MaxT))
+	switch {
+	case group != nil && isOpen:
+		return refusef("nothing has been deleted, since the rule group %s/%s owes the time of the recovery, and would record %s again; "+
+			"name only metrics that no rule records, and delete the others once loss_accepted_until is set", group.Namespace, group.Name, metric)
+	case group != nil:
+		return fmt.Errorf("nothing has been deleted yet, since the rule group %s/%s is still making up the time of a recovery, and would "+
+			"record these series again; send the request again once it has caught up", group.Namespace, group.Name)
+	case hasLists:
+		// The tenant leaves the lists as at an acceptance. None is stored, so its rules go on waiting.
+		return s.Close(ctx, Acceptance{Tenant: t.ID, Until: max(s.cfg.Clock.Now().Unix(), at/1000)})
+	}
+	return nil
 }
 
 // isOwed reports whether a list has points of a name that has not been deleted since.
@@ -64,23 +82,25 @@ func (s *Service) isOwed(a shard.Aside, id string) bool {
 	return has && generation >= s.cfg.Catalog.Generation(id)
 }
 
-// checkRules fails while a rule has yet to make up its windows until a time, and may record what is to be deleted. A restore has
+// owingRule finds a rule that has yet to make up its windows until a time, and may record what is to be deleted. A restore has
 // brought records of those windows, which the rule would write again.
-func (s *Service) checkRules(ctx context.Context, id string, d shard.Deletion, until int64) error {
+func (s *Service) owingRule(ctx context.Context, id string, d shard.Deletion, until int64) (_ *catalog.RuleGroup, metric string) {
 	if until <= 0 {
-		return nil
+		return nil, ""
 	}
 	for _, status := range s.cfg.RuleStatus(ctx, s.cfg.Catalog.RuleGroups(id)) {
 		if max(status.Next, status.Source.CreatedAt) > until {
 			continue
 		}
 		g, err := rules.Parse(status.Source.YAML)
-		if err == nil && slices.ContainsFunc(g.Rules, func(r *rules.Rule) bool { return r.Recording && maySelect(d, r.Name) }) {
-			return fmt.Errorf("nothing has been deleted yet, since the rule group %s/%s is still making up the time of a recovery, and would "+
-				"record these series again; send the request again once it has caught up", status.Source.Namespace, status.Source.Name)
+		if err != nil {
+			continue
+		}
+		if i := slices.IndexFunc(g.Rules, func(r *rules.Rule) bool { return r.Recording && maySelect(d, r.Name) }); i >= 0 {
+			return status.Source, g.Rules[i].Name
 		}
 	}
-	return nil
+	return nil, ""
 }
 
 func maySelect(d shard.Deletion, metric string) bool {

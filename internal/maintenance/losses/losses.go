@@ -4,7 +4,8 @@
 // branch against the blocks of another, so the question is never allowed to arise.
 //
 // Invariants:
-//   - A tenant deletes no series while a recovery is open for it, or while a list that is set aside has its points.
+//   - A tenant deletes no series while a list that is set aside has its points. Nor does it while a recovery is open for it, unless
+//     it says that the restores are done. That is for what a backup has brought back, before the rules read it.
 //   - A recovery ends only after every such list has been restored and sealed again, or discarded by the operator. The tenant
 //     is taken out of the lists first.
 //   - Both wait until the logs that they rest on have been compared with the bucket, since only that shows a start from old disks.
