@@ -29,7 +29,8 @@ PROMPT, IN_TIME, THREE_HORIZONS = 27, 150, 17 + 3 * 90
 NOTICES, TOO_LONG = ("TidemarkSourceSilent", "TidemarkAlertsDelayed"), PROMPT + 300
 AFTERWARDS = 17 + 2 * 90  # Once a fault is over, a sender has a horizon to try again, and one more to deliver.
 # A page that a gap brings about may wait a horizon more. Such a gap began no later than the page's window.
-FOR_GAPS, CONFIRMED = ("Few", "Gone"), PROMPT + 90
+# A gap may also be why a rate ends. Its page then stays firing until that is confirmed, and the next one follows it.
+FOR_GAPS, RATES, CONFIRMED = ("Few", "Gone"), ("ZoneErrors", "Ratio"), PROMPT + 90
 
 
 class World:
@@ -160,6 +161,9 @@ class World:
                 due = s.first + (own if alone else limit)
                 if run.confirms and s.rule in FOR_GAPS:
                     due = max(due, s.first + CONFIRMED)
+                if run.confirms and s.rule in RATES:
+                    ends = [e.last + INTERVAL for e in truth if e.rule == s.rule and e.last < s.first]
+                    due = max(due, max(ends, default=0) + CONFIRMED)
                 named = not alone and name in {*doubted, *cut} and real_judge.named_at(s, pages) <= s.first + IN_TIME
                 if named or name in lagging:
                     due = max(due, mended + AFTERWARDS)
