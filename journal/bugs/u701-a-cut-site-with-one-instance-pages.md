@@ -1,0 +1,27 @@
+# U701: a cut site whose series share one instance pages falsely
+
+Area: Late data
+
+Harm: False pages
+
+**This bug is open.**
+
+## Known issue
+
+If all of a site's series have one `instance`, as a single kubelet's pods do, a cut of that site can page for its pods, even if it names itself in `X-Tidemark-Source`. That happens once the cut outlasts `confirm_seconds`. No notice comes, and a breach during the cut does not page. No test shows it yet.
+
+## How it showed
+
+    test/promises/check.py real-uplink --seconds 150 --seed 1
+
+Site c is then a vmagent with one target, and is cut off for 150 s. Its tenant got seven false pages, and none for the pod that breached. The tenant whose vmagent has three targets was awaited.
+It showed in one run each of 9bd76629, of the default confirmation and of `--no-confirmation`.
+
+## The cause
+
+Not traced. The first suspect is that [the silence of a single host is its own page](../../docs/watermark.md), since the site's only `instance` is `kubelet-c`.
+If so, late and dead leave the same evidence here, and the story should give each site several hosts.
+
+## What has been tried
+
+No fix has been tried.
