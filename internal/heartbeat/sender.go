@@ -27,6 +27,8 @@ const (
 	// shortPause is the longest such gap that is no failure if probes show none. Requests lie in their sockets
 	// meanwhile, and the intake reports those whose senders have left.
 	shortPause = 6500
+	// glanceEvery is how closely the length of a pause is known.
+	glanceEvery = 230 * time.Millisecond
 	// leastPause is the gap from which a client that hangs up is taken to have given up on the intake.
 	leastPause = 2 * second
 	// unheardTimeout is how long an intake stays ready when no partition commits its heartbeats.
@@ -92,6 +94,8 @@ type Sender struct {
 	startedAt             int64 // monotonic
 	// awake is when Run last ran, in monotonic time, and stoodStill its longest gap since the last heartbeat.
 	awake, stoodStill atomic.Int64
+	// glanced and unglanced are the same for Run's looks at the clock between heartbeats.
+	glanced, unglanced atomic.Int64
 	// hungUpAt is when HungUp was last called, in monotonic time.
 	hungUpAt   atomic.Int64
 	lookalikes lookalikes
@@ -243,11 +247,30 @@ func (s *Sender) Run(ctx context.Context) error {
 			})
 		})
 		send(last)
-		select {
-		case <-time.After(untilPhase(s.Now().UnixMilli(), 0)):
-		case <-s.wake:
-		case <-ctx.Done():
+		if !s.awaitNextHeartbeat(ctx) {
 			return nil
+		}
+	}
+}
+
+// awaitNextHeartbeat reports false if ctx has ended. It looks at the clock meanwhile, so that a pause which begins late in
+// a second does not seem longer by that second.
+func (s *Sender) awaitNextHeartbeat(ctx context.Context) bool {
+	next, glance := time.After(untilPhase(s.Now().UnixMilli(), 0)), time.NewTicker(glanceEvery)
+	defer glance.Stop()
+	for {
+		mono := s.mono()
+		if last := s.glanced.Swap(mono); last != 0 {
+			s.unglanced.Store(max(mono-last, s.unglanced.Load()))
+		}
+		select {
+		case <-glance.C:
+		case <-next:
+			return true
+		case <-s.wake:
+			return true
+		case <-ctx.Done():
+			return false
 		}
 	}
 }
@@ -371,7 +394,9 @@ func (s *Sender) checkContinuity() {
 	if gap > leastPause && s.epoch != 0 {
 		s.pausedSince = cmp.Or(s.pausedSince, mono-gap)
 	}
-	if longPause < gap && gap <= shortPause {
+	paused := max(s.unglanced.Swap(0), mono-s.glanced.Swap(mono))
+	isShort := gap <= shortPause || (gap <= shortPause+second && paused <= shortPause)
+	if longPause < gap && isShort {
 		s.lastHeard += second // Or it would refuse the very requests that have waited for it.
 	}
 	lostTouch := s.checkTouch(mono)
@@ -383,7 +408,7 @@ func (s *Sender) checkContinuity() {
 		s.forgetOldTime()
 	case gap > longPause:
 		why = "it was paused"
-		if gap <= shortPause && !lostTouch {
+		if isShort && !lostTouch {
 			resumes = s.epoch
 		}
 	case lostTouch:

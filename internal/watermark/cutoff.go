@@ -110,6 +110,24 @@ func (s *State) doubtUnsteered() {
 	}
 }
 
+// closePausedDoubts is for a lost intake that has only paused. It has turned away none of the senders that keep to it, and
+// reports the requests that have waited. So their retries are awaited from its loss, as anyone's are, and not from its return.
+func (s *State) closePausedDoubts(in *Intake) {
+	i := slices.IndexFunc(s.rough, func(r *roughSpan) bool { return r.intake == in.ID && r.began == in.LostAt && !r.shut })
+	if i < 0 {
+		return
+	}
+	for _, t := range s.teams {
+		for _, d := range t.lost {
+			if !d.closed && d.lost.unsteered && d.lost.nodes[0] == in.ID && d.began == in.LostAt {
+				s.wake(t)
+				s.closeDoubt(t, d, s.now)
+				d.lastFailure = latest(s.rough[i].lastFailure(t.Horizon), t.failed)
+			}
+		}
+	}
+}
+
 // doubtLost awaits the tenant's series that fall silent with a loss.
 func (s *State) doubtLost(t *team, lost *cutoff) {
 	if t.Horizon != 0 {

@@ -71,3 +71,26 @@ func TestASourceThatIsHeardElsewhereFirstIsNotAwaitedForANodesPause(t *testing.T
 		require.Equal(t, missedNone, r.delay(a) == 0)
 	}
 }
+
+// Without probes the pause stays rough time. The hosts write straight to the nodes, and may have kept to the paused one.
+func TestSendersThatChooseTheirNodesAreAwaitedFromTheLossOfOneThatOnlyPaused(t *testing.T) {
+	for missedNone, longer := range map[bool]int64{true: 0, false: 3 * second} {
+		r, a := newRig(t), usual("a")
+		r.state.version, r.way = versionDatedPauses, WayUnprobed
+		for _, h := range r.add(a, "any node", 10) {
+			h.roams = true
+		}
+		r.pass(3 * minute)
+		r.lose(0)
+		r.pass(3 * second)
+		lostAt := r.now - 2*second
+		if missedNone {
+			r.beats[0].Resumes = r.beats[0].Epoch
+		}
+		r.restart(0)
+		for r.pass(second); r.delay(a) > 0; {
+			r.pass(second)
+		}
+		require.Equal(t, a.Horizon+longer, r.now-lostAt, "it has missed none: %t", missedNone)
+	}
+}

@@ -110,6 +110,9 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	default:
 		s.noteAway(in, intakeRestarted, shard)
 	}
+	if in.LostAt != 0 && in.Epoch != hb.Epoch && in.Epoch == hb.Resumes && s.version >= versionDatedPauses {
+		s.closePausedDoubts(in)
+	}
 	in.Epoch, in.At, in.Through, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Through, hb.Unready, hb.Leaving
 	in.Name, in.Zone = cmp.Or(hb.Name, in.Name), hb.Zone
 	switch {

@@ -16,5 +16,6 @@ const (
 	versionSites              = 10
 	versionCountedEnds        = 10
 	versionCountedDeletions   = 10
+	versionDatedPauses        = 11
 	versionLeapTrials         = 11
 )

@@ -20,6 +20,14 @@ The watermark stops a lateness and up to a heartbeat before the kill, which is 1
 
 Each term is a promise to senders, so we see nothing to leave out. We propose to settle this, and to set the target to 115 s. Second reading: not agreed, so it stays open as a delay. The sum is that of this design, and no proof for every other.
 
+## What was mended for a pause
+
+A change elsewhere shifted the simulation's `short-pause`, whose slowest page then took 111.5 s. We first blamed a leader that found the loss late, and dated the rough span earlier. That changed nothing.
+The wait was that for senders which choose their nodes. It ran from the node's return, 3 s after its loss. A node that has only paused has turned nobody away, so from cluster version 11 that wait runs from the loss.
+
+That alone changed nothing either, since the node did not say that it had only paused. It measured the pause from its last heartbeat, so one of 6 s seemed to last up to 7 s, beyond the 6.5 s that count as short. It now looks at the clock four times a second.
+With both, that page takes 106.5 s. `TestAPauseIsShortWhereverInASecondItBegins` and `TestSendersThatChooseTheirNodesAreAwaitedFromTheLossOfOneThatOnlyPaused` each fail without their half.
+
 ## The tests
 
 `TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget` is marked as failing.
