@@ -72,6 +72,23 @@ func machineNamesOf(labels model.Labels) (names machineNames) {
 	return names
 }
 
+// A Machine is what one series' labels say of where it is from. A name is nil if there is none.
+type Machine struct {
+	// Host is from any label that names a host, and Instance is without its port.
+	Host, Instance   []byte
+	IsSystemExporter bool
+}
+
+// MachineOf reads a series' labels.
+func MachineOf(labels model.Labels) Machine {
+	names := machineNamesOf(labels)
+	m := Machine{Host: names[byNode], Instance: names[byInstance], IsSystemExporter: systemExporterOf(labels) != ""}
+	if i := slices.IndexFunc(names[:byInstance], func(name []byte) bool { return name != nil }); i >= 0 {
+		m.Host = names[i]
+	}
+	return m
+}
+
 // isScrapedFromWebServer reports whether a series' label "host" is the Host header of the requests that it counts.
 // An agent that puts its machine's name there pushes without an instance, or has other metrics that show it.
 func isScrapedFromWebServer(labels model.Labels) bool {

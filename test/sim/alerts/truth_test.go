@@ -71,7 +71,7 @@ func (a *agent) alone() []*agent { return []*agent{a} }
 // expectBasicAlerts gives the truth of hostRules and peakRules.
 func (a *agent) expectBasicAlerts() {
 	busy := func(window int64) bool {
-		recorded := window - (window-a.hosts.state.First)%interval
+		recorded := window - (window-cmp.Or(a.hosts.state.First, a.hosts.state.Next))%interval
 		return a.measured(1, interval, recorded)
 	}
 	a.expect(&truth{alertOn: alertOn{"Silent", a.host}, group: a.hosts, reads: a.alone, aboutMissingData: true, holds: func(window int64) bool {

@@ -1,0 +1,96 @@
+package gaps
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// This file has the one test of labels. Some series are one host's if each has a host label and those are equal.
+// Otherwise they need one name in `instance`, no job with two targets that have `up`, and exactly one system exporter if
+// there are several ports. Anything else is several hosts.
+
+// maxJobs is the most that one host is taken to have.
+const maxJobs = 64
+
+// A sole is the one value that some series have in common, as a hash. It is zero before the first.
+type sole uint32
+
+// mixed says that they differ, or that one has none.
+const mixed sole = 1
+
+func soleOf(value []byte) sole {
+	if len(value) == 0 {
+		return mixed
+	}
+	return max(sole(xxh3.Hash(value)), mixed+1)
+}
+
+func (s sole) with(other sole) sole {
+	if s != 0 && other != 0 && s != other {
+		return mixed
+	}
+	return max(s, other)
+}
+
+// hosts sums up the labels of some series. Those of several partitions can be merged.
+type hosts struct {
+	// Host is their host label, and Name their instance without its port. Named is the host label of those that have one.
+	Host     sole `json:"host,omitempty"`
+	Named    sole `json:"named,omitempty"`
+	Name     sole `json:"name,omitempty"`
+	Instance sole `json:"instance,omitempty"`
+	// System is the instance of those that are a system exporter's.
+	System sole `json:"system,omitempty"`
+	// Jobs has each job that has `up`, with its instance and pod.
+	Jobs [][2]sole `json:"jobs,omitempty"`
+}
+
+func (h *hosts) add(labels model.Labels) {
+	m, instance := heartbeat.MachineOf(labels), labels.Get("instance")
+	own := hosts{Host: soleOf(m.Host), Name: soleOf(m.Instance), Instance: soleOf(instance)}
+	if m.Host != nil {
+		own.Named = own.Host
+	}
+	if m.IsSystemExporter {
+		own.System = own.Instance
+	}
+	if string(labels.Get(model.MetricName)) == "up" {
+		own.Jobs = [][2]sole{{soleOf(labels.Get("job")), soleOf(slices.Concat(instance, labels.Get("pod")))}}
+	}
+	h.merge(own)
+}
+
+func (h *hosts) merge(other hosts) {
+	h.Host, h.Named, h.Name = h.Host.with(other.Host), h.Named.with(other.Named), h.Name.with(other.Name)
+	h.Instance, h.System = h.Instance.with(other.Instance), h.System.with(other.System)
+	for _, job := range other.Jobs {
+		switch i := slices.IndexFunc(h.Jobs, func(known [2]sole) bool { return known[0] == job[0] }); {
+		case i >= 0:
+			h.Jobs[i][1] = h.Jobs[i][1].with(job[1])
+		case len(h.Jobs) < maxJobs:
+			h.Jobs = append(h.Jobs, job)
+		default:
+			h.Name = mixed
+		}
+	}
+}
+
+// areSeveral is false for no series at all.
+func (h *hosts) areSeveral() bool {
+	switch {
+	case h.Host != mixed:
+		return false
+	case h.Named == mixed || h.Name == mixed:
+		return true
+	case h.Instance == mixed && (h.System == 0 || h.System == mixed):
+		return true
+	}
+	return slices.ContainsFunc(h.Jobs, func(job [2]sole) bool { return job[1] == mixed })
+}
+
+// isFinal reports whether no further series could make them one host's.
+func (h *hosts) isFinal() bool { return h.Host == mixed && (h.Named == mixed || h.Name == mixed) }
