@@ -33,7 +33,7 @@ Meanwhile the source counts as silent from its newest trailing point on, so the 
 
 `TestNoClocksOutvoteTheSenders` now also stops the whole cluster, with senders that write every 5 s to 4 minutes, are always late or not, and have an agent with the nodes' clock beside them. It demands marks after restarts with fast clocks, which it did not before.
 
-- We forgot a trailing series after two minutes. Beside a frequent agent in the same source, a seldom sender was then outvoted. It is now remembered for as long as its source is.
+- We forgot a trailing series after two minutes. Beside a frequent agent in the same source, a seldom sender was then outvoted. We then remembered it for ten minutes, which was wrong too: in one of 60 seeds of mixed faults, pods that had ended during a true stop held their tenant for that long. It is now ten minutes only while the source is not heard on time, and otherwise 90 s. That is the limit below.
 - In 3 of 72 seeds a node without an intake went by its own fast clock, while its partitions kept the true time and so had no trial. Its answers are now marked when its time is a minute ahead of their ticks.
 
 `TestAllClocksAhead` plays the real partitions, shards and ruler. Its first draft killed a tenant's only host through the whole retry horizon, and the watermark then leapt. That is the twin below.

@@ -127,3 +127,25 @@ func tellVoteStory(t *testing.T, random *rand.Rand) {
 		require.NoError(t, n.checkPresent(), "node %d", n.index)
 	}
 }
+
+// Half of a source's pods end as the cluster stops. Their last points trail the date by the whole leap, and stay their last.
+func TestSeriesThatEndedInATrueStopDoNotPassForSeldomSenders(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.run(10 * sec)
+		send := func(d time.Duration, hosts ...string) {
+			for ; d > 0; d -= 5 * sec {
+				for _, host := range hosts {
+					c.nodes[0].offerFrom("acme", "gateway", host, 0)
+				}
+				c.run(5 * sec)
+			}
+		}
+		send(time.Minute, "stays", "ends")
+		c.stopAll(20*time.Minute, 0)
+		c.nodes[0].offerFrom("acme", "gateway", "ends", -20*time.Minute)
+		send(100*sec, "stays")
+		require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec)
+		require.NoError(t, c.nodes[0].checkPresent())
+	})
+}

@@ -54,8 +54,9 @@ type witness struct {
 	// That point came at trailedAt. The source's lag has not fallen below steadyLag since steadySince.
 	trailedAt, steadyLag, steadySince int64
 
-	// prompt and trailing count its series during a look.
+	// During a look, prompt and trailing count its series, and memory is as memoryOf gives it.
 	prompt, trailing int
+	memory           int64
 }
 
 // A DateVerdict is what a tenant's senders say of the last leap.
@@ -227,19 +228,27 @@ func (w *witness) isSettled(awaitsUnheard bool) bool {
 	return w.prompt >= 3*against
 }
 
-// memoryOf returns how long a series that has trailed may be silent before it is taken to have ended.
-func (t *trial) memoryOf(w *witness) int64 {
-	if t.keepsPace(w) {
+// memoryOf returns how long a series that has trailed may be silent before it is taken to have ended. A source that has
+// been heard on time since is not just writing seldom: the backlog of series that ended in a stop looks the same.
+func (s *State) memoryOf(tenant string, t *trial, w *witness) int64 {
+	isOnTime := func(c *source) bool {
+		isOwn := c.name != "" && (w.via == roamers || model.WithSites(c.via()) == w.via)
+		return isOwn && c.last > w.trailedAt && c.age <= w.usualLag+lagSlack
+	}
+	if team := s.teams[tenant]; t.keepsPace(w) && (team == nil || !slices.ContainsFunc(team.sources, isOnTime)) {
 		return max(seldomWait, 2*w.gap)
 	}
-	return max(longestInterval, 2*w.gap)
+	return max(ampleHorizon, 2*w.gap)
 }
 
 // countWitnesses sorts the series that have been written since the leap.
 func (s *State) countWitnesses(shard Shard) {
 	since := int64(never)
-	for _, t := range s.trials {
+	for tenant, t := range s.trials {
 		since = min(since, t.leap.at-leastLeap/2)
+		for _, w := range t.witnesses {
+			w.memory = s.memoryOf(tenant, t, w)
+		}
 	}
 	for last := range shard.Arrivals(since, func(tenant string) bool { return s.trials[tenant] != nil }) {
 		t := s.trials[last.Tenant]
@@ -247,7 +256,7 @@ func (s *State) countWitnesses(shard Shard) {
 		case last.At < t.leap.at-leastLeap/2 || last.At > s.Heard():
 		case last.LeastAge <= w.usualLag+lagSlack:
 			w.prompt++
-		case t.trails(w, last.LeastAge) && last.At >= s.Heard()-t.memoryOf(w):
+		case t.trails(w, last.LeastAge) && last.At >= s.Heard()-w.memory:
 			w.trailing++
 		}
 	}
