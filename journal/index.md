@@ -184,6 +184,7 @@
 - [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
 - [Where the last hour lives](the-last-hour.md)
 - [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md)
+- [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md)
 - [The third fixes of 0.4, and what they cost](the-third-fixes-of-0.4.md)
 - [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md)
 - [Attacking the new surface](third-attack.md)

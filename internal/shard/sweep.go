@@ -228,7 +228,7 @@ func (s *Sweep) placeOf(rec *seriestable.Record) uint16 {
 	place := s.places[key]
 	switch {
 	case place != 0:
-		s.senders[place].Tenant = name // A deleted tenant's number is used again.
+		s.senders[place].Tenant = name // A shard that has been emptied numbers its tenants anew.
 		s.last = place
 		return place
 	case len(s.free) > 0:
