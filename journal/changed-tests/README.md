@@ -6,6 +6,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
+- [A fixture's hold, and confirmation](a-fixtures-hold-and-confirmation.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
 - [A member's copy, and a deletion that is repeated](a-members-copy-and-a-repeated-deletion.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)

@@ -130,6 +130,9 @@ func (f fixture) testFolders(t *testing.T) {
 	f.checkHold(t, n)
 
 	held := team{t: t, id: heldTenant, url: n.URL}
+	// Its retry horizon of an hour is also how long a gap takes to be confirmed. The hold alone must keep the page back.
+	held.must("PUT", "/admin/tenants/"+held.id, `{"confirm_seconds": 0}`)
+	f.checkHold(t, n)
 	eventually(t, func(t *assert.CollectT) {
 		held.call("POST", "/admin/tenants/"+held.id+"/release", "")
 		require.Contains(t, held.call("GET", "/api/v1/alerts", "").body, `"Silent"`, "the page never came")
