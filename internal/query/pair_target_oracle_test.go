@@ -239,6 +239,7 @@ func (p pairedNode) requireOneHalfForEachTarget(r *rand.Rand, targets int, histo
 				}
 				if wrong += map[bool]int{false: 1}[isRight]; !isRight && wrong == 1 {
 					first = fmt.Sprintf("target %s at %v s has %v, and its halves %v and %v", instance, at, got[instance][t], alone[0][instance][t], alone[1][instance][t])
+					first += fmt.Sprint(". They scraped at ", servers[instance][0].successesBetween(at-150, at), servers[instance][1].successesBetween(at-150, at))
 				}
 			}
 		}
@@ -276,4 +277,14 @@ func TestAllSeriesOfATargetAnswerAsOneWholeHalf(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The preferred half's next scrape is just due after a change from 20 s to 5 s, and the other has scraped once since.
+func TestATargetHasOneHalfJustAfterItSpeedsUp(t *testing.T) {
+	newPairedNode(t).requireOneHalfForEachTarget(rand.New(rand.NewPCG(628, 0)), 20, func(*rand.Rand) [2]server {
+		return [2]server{
+			{scrapes: append(scrapeTimes(20, 1.322, 602), scrapeTimes(5, 604.05, 1200)...)},
+			{scrapes: append(scrapeTimes(20, 8.162, 600), scrapeTimes(5, 609.155, 1200)...)},
+		}
+	})
 }

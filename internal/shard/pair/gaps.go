@@ -145,7 +145,7 @@ func (r ref) hasJustSkipped(pace, now int64) bool {
 // will do if the halves have not been seen to scrape at different times, since their target may have stamped it.
 func (p *Pair) keepsPace(h *half, g gap, pace int64) bool {
 	last, _ := h.lastKnown(g.time())
-	isApart := h.scrapesBetween(g.ref, pace)
+	isApart := p.scrapesBetween(h, g.ref)
 	for r := (ref{h, last.at + 1}); r.at < h.hi && r.time() <= g.until; r = r.next() {
 		before, follows := r.previous()
 		if (!isApart || !follows) && (!p.isOfScrapes || p.windows.function.ofSteps) {
@@ -165,16 +165,16 @@ func (p *Pair) keepsPace(h *half, g gap, pace int64) bool {
 	return false
 }
 
-// scrapesBetween reports whether the half has a point inside an ordinary gap of another, among the last few before one of
+// scrapesBetween reports whether a half has a point inside an ordinary gap of another, among the last few before one of
 // that half's points. It would have none if the target stamped the points.
-func (h *half) scrapesBetween(r ref, pace int64) bool {
+func (p *Pair) scrapesBetween(h *half, r ref) bool {
 	const few = 8
 	for range few {
 		before, ok := r.previous()
 		if !ok {
 			break
 		}
-		if _, isInside := h.lastBetween(before.time()+1, r.time()-1); isInside && r.time()-before.time() <= pace*3/2 {
+		if _, isInside := h.lastBetween(before.time()+1, r.time()-1); isInside && r.time()-before.time() <= p.paceAt(before.time())*3/2 {
 			return true
 		}
 		r = before
@@ -228,6 +228,42 @@ func (p *Pair) hasNoTakeover() bool {
 	return len(h.holes) == 0 || (w.function.byEdges && h.hi-h.lo > 1 && !w.hasReset()) || !p.hasHoleInside(h, byCover)
 }
 
+// hasHole reports whether a half has a proven hole in the window.
+func (p *Pair) hasHole(h *half, by proof) bool {
+	return p.hasHoleAtAnEdge(h, by) || p.hasHoleInside(h, by)
+}
+
+// isRelieved reports whether a half is overdue at the window's end, and another that has been away has since scraped at the
+// pair's pace. That other would have the window at once if it were whole, so its hole must not make the proof take longer.
+func (p *Pair) isRelieved(h *half, by proof) bool {
+	g := gap{ref{h, h.hi - 1}, p.windows.maxT}
+	pace := p.paceAt(g.time())
+	if g.until-g.time() < pace || p.isUsual(g) || !g.isPunctual(pace) {
+		return false
+	}
+	return slices.ContainsFunc(p.windows.present, func(o *half) bool {
+		last := ref{o, o.hi - 1}
+		before, follows := last.previous()
+		return last.time() > g.time() && follows && last.time()-before.time() <= pace*3/2 && p.hasHole(o, by)
+	})
+}
+
+// isPunctual reports whether a point and the few before it are whole intervals apart. Prometheus stamps its scrapes so unless it is busy.
+func (r ref) isPunctual(pace int64) bool {
+	const few, partsOfError = 4, 1000
+	for n := range few {
+		before, ok := r.previous()
+		if !ok {
+			return n > 1
+		}
+		if off := (r.time() - before.time()) % pace; min(off, pace-off) > pace/partsOfError {
+			return false
+		}
+		r = before
+	}
+	return true
+}
+
 // findUnproven returns the first half that has no proven hole, or nil. Only a rate is better for a join of halves that
 // take turns, since it does not count its points.
 func (p *Pair) findUnproven(ctx context.Context) (*half, error) {
@@ -236,7 +272,7 @@ func (p *Pair) findUnproven(ctx context.Context) (*half, error) {
 		by = byCover
 	}
 	for _, h := range p.windows.present {
-		if err := p.windows.spend(ctx); err != nil || !(p.hasHoleAtAnEdge(h, by) || p.hasHoleInside(h, by)) {
+		if err := p.windows.spend(ctx); err != nil || !(p.hasHole(h, by) || p.isRelieved(h, by)) {
 			return h, err
 		}
 	}
