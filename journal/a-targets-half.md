@@ -113,10 +113,37 @@ The aim was that nothing be slower, and the three rows in bold miss it. They are
 
 `tidemark-lab verify --pairs --varied` kept every promise on five nodes with seed 301, and in the scenario `upgrade` from the last release with seed 302.
 
+## An outside test
+
+A tester who had written none of this replayed the comparison above, also with two fresh seeds. Each cell has the last release, the design as above, and the code as it is now.
+
+| | False pages | Lost pages | Histories in which `count_over_time[20m]` is off |
+|---|---|---|---|
+| 2,100 histories, seed 310 | 650, 649, 649 | 180, 180, 180 | 597, 810, 616 |
+| 4,200, seed 7 | 1,100, 1,103, 1,103 | 409, 409, 409 | 1,248, 1,641, 1,276 |
+| 6,300, seed 11 | 1,663, 1,658, 1,658 | 638, 640, 640 | 1,833, 2,458, 1,889 |
+| 6,300, seed 12 | 1,550, 1,555, 1,555 | 607, 611, 611 | 1,886, 2,446, 1,932 |
+
+**Counts.** A half that has been away is never whole, so the other kept the window until its own hole was proven. It now gives way as soon as it is overdue, if the first is back at its pace. Our first version did that for any half, and the oracle failed beside a busy one, whose scrape was only late. Allowing 2% of jitter still failed with 25 times the histories. So the overdue half's last scrapes must be on time to a thousandth of the interval. What remains is [U511](bugs/u511-a-count-is-short-as-the-second-half-goes.md).
+
+**Pages.** Over all four seeds there are 2 more false pages than in the last release, of 4,963, and 6 more lost ones, of 1,834. So the aim that neither count rises is missed. Each that we traced is a rate while both halves are overdue, which is [U510](bugs/u510-both-halves-are-overdue-at-once.md). The false pages below are for the first two seeds, where the last release has 1,750.
+
+| Try | False pages | Why not |
+|---|---|---|
+| Join the halves until one has missed a second scrape | 1,752 | Over 30 rates after a slowdown were neither half's. Those that we read lay between the two halves' |
+| Take the half that has come furthest, as it is | 1,745 | It can begin later than the preferred one, so a rise falls between two windows. `TestAllCountersOfATargetHaveTheSameEdgesThoughItRestarts` found that |
+| The same, from its point before the range | 1,745 while that edge was handed to the kernel wrongly | With the edge right, rates after a slowdown were neither half's again |
+
+**The two failures in 5.2 million.** Whether the halves scrape at different times was judged by the newest interval. After a change from 20 s to 5 s no earlier gap counted, so the series seemed to be stamped by their target, while `up` knew better. Each gap is now judged by the interval of its own time, and 25 times the histories pass on one node. The test is `TestATargetHasOneHalfJustAfterItSpeedsUp`.
+
+**An unreadable `up`** is [U515](bugs/u515-an-unreadable-up-left-no-mark.md). We first left out only the damaged partition. Near a resharding the node then found the newer part of `up` in another, and was content with it.
+
+The open cases of T730 were not tried.
+
 ## What is left
 
 - A half's points that never come, or come behind the watermark, give way to the other half's series by series. The rest of the target cannot know without reading all its series. The plan had that limit too.
 - A preferred half that returns may have forgotten its series, so for two scrapes a change of label goes by the other half, while steady series show its own values. Only one side of the change is shown. The oracle allows for that, and for one unnoticed scrape at a window's start beside a half with 2 s of jitter.
 - A series without an `up` chooses its windows by itself. Reading 16 other witnesses over a whole graph would cost too much.
 - If one sender has written all that a node selects, only series under five minutes old read `up`, so that a server without a partner pays little. A series that only the other half has can then have one more point at either end than it has beside its target's other series.
-- If `up` cannot be read though the selected series can, as when only its block is lost, those series choose by themselves, and the answer is not marked. We first failed a rule's request for that, which would have stopped the rule for points that it does not ask for.
+- If no replica can read `up` though the selected series can be read, as when only its block is lost, those series choose by themselves. The answer is marked, but a rule goes on. We first failed a rule's request for that, which would have stopped the rule for points that it does not ask for.

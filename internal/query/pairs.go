@@ -29,17 +29,29 @@ func (r *read) noteLateHalves(replies []*scan.Reply) (err error) {
 // fetchWitnesses is scan.Config.Fetch. Its read is part of a query that has been admitted, so it waits in no queue.
 func (e *Engine) fetchWitnesses(
 	ctx context.Context, t *tenant.Tenant, q *scan.Request, lease *budget.Lease, partitions []model.Partition,
-) (results [][]byte, err error) {
+) (results [][]byte, missing []model.Partition, err error) {
 	r := &read{
 		Engine: e, id: t.ID, tenant: t, options: Options{Background: q.Background}, began: e.cfg.Clock.Mono(), lease: lease,
 		retention: q.Retention, sureTime: q.SureTime, maxSeries: q.MaxSeries,
 	}
 	if r.readIndexes, err = e.prober.Probe(ctx, partitions); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	replies, err := r.gatherAdmitted(ctx, q.Tasks, partitions, func() {})
 	for _, reply := range replies {
 		results = append(results, reply.Results...)
 	}
-	return results, err
+	return results, r.coverage.Missing, err
+}
+
+// noteUnwitnessed marks an answer in which pairs may have chosen their halves without the witnesses in some partitions. A
+// rule goes on, since it would otherwise stop for a lost block that it does not select.
+func (r *read) noteUnwitnessed(partitions []model.Partition) {
+	for _, p := range partitions {
+		if !r.options.Background && !slices.Contains(r.coverage.Missing, p) {
+			r.markMissing(p)
+			r.coverage.Unreadable = append(r.coverage.Unreadable, p)
+			slices.Sort(r.coverage.Unreadable)
+		}
+	}
 }

@@ -323,6 +323,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 func (r *read) cover(q *scan.Request, reply *scan.Reply) {
 	r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 	r.recoveries = append(r.recoveries, reply.Recoveries...)
+	r.noteUnwitnessed(reply.Work.Unwitnessed)
 	r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
 	r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && q.Estimates())
 	// No target gives its own series a reserved name.

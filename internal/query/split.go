@@ -185,10 +185,11 @@ func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(t
 	results := make([][]byte, len(tasks))
 	for n := 0; n < len(tasks) && err == nil; n++ {
 		if fetched[n].Kind == scan.Halves {
-			chosen, err := r.server.ChooseHalves(ctx, r.tenant, r.request(nil), r.lease, &tasks[n], points[n])
+			chosen, unwitnessed, err := r.server.ChooseHalves(ctx, r.tenant, r.request(nil), r.lease, &tasks[n], points[n])
 			if err != nil {
 				return nil, err
 			}
+			r.noteUnwitnessed(unwitnessed)
 			points[n] = [][]byte{chosen}
 		}
 		results[n], err = reduce(n, points[n])

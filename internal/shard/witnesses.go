@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -25,6 +26,8 @@ type Neighbours interface {
 	Here() []model.Partition
 	// Elsewhere returns witnesses from the others, for a series in some partition. Its error is that of the read.
 	Elsewhere(model.Partition, WitnessSearch) ([]pair.Witness, error)
+	// NoteUnreadable has Elsewhere ask for the partitions here too, since this node has failed to read witnesses in them.
+	NoteUnreadable()
 }
 
 // A WitnessSearch names a target's witnesses in a span of time.
@@ -202,8 +205,8 @@ func (set *Set) hear(ctx context.Context, i int, p *pair.Pair, l model.Labels, s
 	}
 }
 
-// searchWithin returns the witnesses that a reach adds. It finds none on this node if they cannot be read. The query does not
-// ask for those series, so it does not fail for them.
+// searchWithin returns the witnesses that a reach adds. Those that this node cannot read are left to the next reach. The query
+// does not ask for those series, so it does not fail for them.
 func (set *Set) searchWithin(ctx context.Context, of model.Partition, s searchSoFar) (found []pair.Witness, err error) {
 	if s.reach != here {
 		s.OnlyUp = s.reach == upElsewhere
@@ -213,9 +216,12 @@ func (set *Set) searchWithin(ctx context.Context, of model.Partition, s searchSo
 	sel.MinT, sel.MaxT = s.MinT, s.MaxT
 	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, s.Job), equalMatcher(pair.InstanceLabel, s.Instance))
 	sel.Matchers = append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric))
-	if found, _ = set.store.readWitnesses(ctx, sel); len(found) == 0 && !s.OnlyUp {
+	if found, err = set.store.readWitnesses(ctx, sel); err == nil && len(found) == 0 && !s.OnlyUp {
 		sel.Matchers = ofTarget
-		found, _ = set.store.readWitnesses(ctx, sel)
+		found, err = set.store.readWitnesses(ctx, sel)
+	}
+	if _, isUnreadable := errors.AsType[*Unreadable](err); isUnreadable && set.f.sel.Neighbours != nil {
+		set.f.sel.Neighbours.NoteUnreadable()
 	}
 	return found, ctx.Err()
 }

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target of over 256 series whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
+When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target of over 256 series whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. It can in a tenant with more than the default number of partitions, if the target's `up` is in a far one, and in a rule while no replica can read that `up`. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
 
 ## The cause
 

@@ -463,7 +463,9 @@ type ScanReply struct {
 	Waiting         bool   `protobuf:"varint,103,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Overdue         bool   `protobuf:"varint,104,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// The ranks of halves that are late for some series, of which a less preferred half has come further.
-	LateHalves    []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	LateHalves []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	// The partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
+	Unwitnessed   []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *ScanReply) GetLateHalves() []uint64 {
 	return nil
 }
 
+func (x *ScanReply) GetUnwitnessed() []uint32 {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return nil
+}
+
 // A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -799,7 +808,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"lateHalves\x12\x1d\n" +
 	"\n" +
 	"late_after\x18p \x01(\x03R\tlateAfterB\r\n" +
-	"\v_generation\"\xa8\x06\n" +
+	"\v_generation\"\xca\x06\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -831,7 +840,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\awaiting\x18g \x01(\bR\awaiting\x12\x18\n" +
 	"\aoverdue\x18h \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vlate_halves\x18n \x03(\x06R\n" +
-	"lateHalves\"8\n" +
+	"lateHalves\x12 \n" +
+	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\"8\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"

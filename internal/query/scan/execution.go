@@ -53,6 +53,8 @@ type execution struct {
 	lateHalves lateHalves
 	// neighbours are those of the current task. They are nil if the node does not know the tenant.
 	neighbours *neighbours
+	// unwitnessed is as in Work.
+	unwitnessed []model.Partition
 	// finished holds the results of the pipelines so far.
 	finished pipeline.Buffers
 }
@@ -73,7 +75,7 @@ func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
 	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
-		LateHalves: x.lateHalves.ranks, Queued: queued, Busy: busy}
+		LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -28,6 +29,8 @@ type neighbours struct {
 
 	once sync.Once
 	here []model.Partition
+	// unreadable says that those must be asked for as if they were elsewhere.
+	unreadable atomic.Bool
 
 	// fetched changes only between two passes over the series. It has what was fetched for each search's target.
 	fetched map[shard.WitnessSearch][]pair.Witness
@@ -54,6 +57,9 @@ func (n *neighbours) Here() []model.Partition {
 	return n.here
 }
 
+// NoteUnreadable implements shard.Neighbours.
+func (n *neighbours) NoteUnreadable() { n.unreadable.Store(true) }
+
 // Elsewhere implements shard.Neighbours.
 func (n *neighbours) Elsewhere(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
 	if all, ok := n.fetched[search]; ok {
@@ -70,7 +76,7 @@ func (n *neighbours) Elsewhere(p model.Partition, search shard.WitnessSearch) (f
 	if _, ok := n.near[p]; !ok {
 		n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
 	}
-	if len(n.near[p]) == 0 {
+	if len(n.near[p]) == 0 && !n.unreadable.Load() {
 		return nil, nil
 	}
 	n.searches[search] = true
@@ -87,7 +93,11 @@ func (n *neighbours) putOffSeries(i int) error {
 
 // fetch fetches what the series that were put off have asked for, and returns those series.
 func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
-	partitions := slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(n.near))...))))
+	partitions := slices.Concat(slices.Collect(maps.Values(n.near))...)
+	if n.unreadable.Load() {
+		partitions = append(partitions, n.Here()...)
+	}
+	partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
 	if n.fetched == nil {
 		n.fetched = map[shard.WitnessSearch][]pair.Witness{}
 	}

@@ -106,13 +106,16 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 
 // ChooseHalves makes the result of a task that ReadsPoints out of the results of its AsHalves. No node can do that near
 // a resharding, since each partition has only one side of it, and would take it for the end of both halves.
-func (s *Server) ChooseHalves(ctx context.Context, of *tenant.Tenant, q Request, lease *budget.Lease, t *Task, halves [][]byte) (batch []byte, _ error) {
+// It also returns what is Work.Unwitnessed in a reply.
+func (s *Server) ChooseHalves(
+	ctx context.Context, of *tenant.Tenant, q Request, lease *budget.Lease, t *Task, halves [][]byte,
+) (batch []byte, unwitnessed []model.Partition, _ error) {
 	q.tenant = of
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	byTarget, err := x.witnessesOfFetched(ctx, t, halves)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	err = x.eachFetched(ctx, halves, len(byTarget) > 0, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
 		before := len(batch)
@@ -130,7 +133,7 @@ func (s *Server) ChooseHalves(ctx context.Context, of *tenant.Tenant, q Request,
 		}
 		return cmp.Or(err, x.Grow(int64(len(batch)-before)))
 	})
-	return batch, err
+	return batch, x.unwitnessed, err
 }
 
 // appendWithoutHistory adds a single sender's series to a batch, as readPoints would for a range from minT to maxT.

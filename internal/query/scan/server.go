@@ -58,8 +58,8 @@ type Config struct {
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant  func(ctx context.Context, id string) *tenant.Tenant
 	Replica func(model.Partition) (Replica, bool)
-	// Fetch runs a request's tasks on some partitions, wherever those are. It returns the results of those that can be read.
-	Fetch       func(ctx context.Context, t *tenant.Tenant, q *Request, lease *budget.Lease, partitions []model.Partition) ([][]byte, error)
+	// Fetch runs a request's tasks on some partitions, wherever those are. It returns the results of those that can be read, and the others.
+	Fetch       func(ctx context.Context, t *tenant.Tenant, q *Request, lease *budget.Lease, partitions []model.Partition) ([][]byte, []model.Partition, error)
 	WaitApplied func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error
 }
 

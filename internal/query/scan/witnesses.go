@@ -22,7 +22,7 @@ import (
 const mostOfASmallTarget = 256
 
 // fetchWitnesses fetches from some partitions what some searches for a task's series ask for. The query does not ask for those
-// series, so it does not fail if they cannot be read. If a partition is down, the query lacks it too, and says so.
+// series, so it does not fail if they cannot be read, but notes their partitions.
 func (x *execution) fetchWitnesses(
 	ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch, onlyUp bool,
 ) (map[pair.Target][]pair.Witness, error) {
@@ -37,7 +37,8 @@ func (x *execution) fetchWitnesses(
 		}
 		q.MaxSeries = int64(mostOfASmallTarget * len(targets))
 	}
-	results, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
+	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
+	x.unwitnessed = append(x.unwitnessed, missing...)
 	if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
 		results = nil // The targets are not small.
 	} else if err != nil {
