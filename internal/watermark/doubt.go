@@ -147,11 +147,14 @@ func (s *State) noteHeard(c *source, h Heard) {
 		if s.isBlocked(c) { // Its way has opened only now, and that news is still to come.
 			t.failed = s.thisMoment()
 		}
-		explained := s.closeDoubt(t, d, c.last)
-		if !explained && s.isBrief(c) {
+		explained, brief := s.closeDoubt(t, d, c.last), s.isBrief(c)
+		if s.version >= versionExactSilences { // The silence ended with the request, which is up to a heartbeat before this tick.
+			brief = c.wasBrief(h.At)
+		}
+		if !explained && brief {
 			d.shorten(s.now - c.last - c.gap)
 		}
-		wasOutage = explained && !s.isBrief(c) && h.At > c.dueBy() && c.isFollowed() && s.version >= versionKnownPauses
+		wasOutage = explained && !brief && h.At > c.dueBy() && c.isFollowed() && s.version >= versionKnownPauses
 	}
 	// Late points show that a silence was an outage, however brief. The first accounts for them.
 	if len(c.doubts) > 0 && h.Age > t.Lateness && !t.awaitsRedials(c.doubts[0]) {
@@ -167,8 +170,10 @@ func (d *doubt) shorten(excess int64) { d.horizon = min(d.horizon, excess*3/2) }
 
 // isBrief reports whether a source has been silent for no longer than the lateness. Such a pause is left when only
 // some of its hosts are there. If it is an outage, backoffs are still as short.
-func (s *State) isBrief(c *source) bool {
-	return c.token == "" && s.now-c.last <= c.team.Lateness+leastGap
+func (s *State) isBrief(c *source) bool { return c.wasBrief(s.now) }
+
+func (c *source) wasBrief(end int64) bool {
+	return c.token == "" && end-c.last <= c.team.Lateness+leastGap
 }
 
 // mayHaveTried reports whether an open doubt's senders seem to have had their tries, and to be only backing off.

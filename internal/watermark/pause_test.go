@@ -94,3 +94,23 @@ func TestSendersThatChooseTheirNodesAreAwaitedFromTheLossOfOneThatOnlyPaused(t *
 		require.Equal(t, a.Horizon+longer, r.now-lostAt, "it has missed none: %t", missedNone)
 	}
 }
+
+// The request that ends a silence is reported a second later, by when the silence would no longer be brief.
+func TestASilenceEndsWithItsRequestAndNotWithTheTickThatReportsIt(t *testing.T) {
+	r, a := newRig(t), usual("a")
+	r.state.version = versionExactSilences
+	hosts := r.add(a, "lb", 5)
+	r.pass(3 * minute)
+	stop(hosts, true)
+	r.pass(a.Lateness + leastGap)
+	hear := func(d int64) { // No point comes late, which would show an outage.
+		for range d / second {
+			r.next.Reports = []Report{{hosts[0].Source, Heard{At: r.now, Target: SeveralHosts}}}
+			r.pass(second)
+		}
+	}
+	hear(15 * second)
+	require.Positive(t, r.delay(a), "it is awaited for about as long again")
+	hear(15 * second)
+	require.Zero(t, r.delay(a))
+}

@@ -17,5 +17,6 @@ const (
 	versionCountedEnds        = 10
 	versionCountedDeletions   = 10
 	versionDatedPauses        = 11
+	versionExactSilences      = 11
 	versionLeapTrials         = 11
 )

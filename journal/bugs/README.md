@@ -341,6 +341,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1501: a comma in a site's label](t1501-a-comma-in-a-sites-label.md)
 - [T1502: a shared gauge beside shared counts](t1502-a-shared-gauge-beside-shared-counts.md)
 - [T1526: the simulation of a short pause misses its limits with most seeds **(open)**](t1526-pages-are-late-after-a-short-pause.md)
+- [U600: a brief silence was measured to the tick that reported its end](u600-a-brief-silence-is-measured-to-its-tick.md)
 - [U701: a cut site whose series share one instance pages falsely **(open)**](u701-a-cut-site-with-one-instance-pages.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
