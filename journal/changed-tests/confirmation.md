@@ -16,7 +16,7 @@ A page about values has its old limit. The exception is one whose spell before i
 | `lab/verify`, and so `test/faults` | The same as `TestFleets`, in `confirmedAt` | `--no-confirmation` |
 | `test/promises`, the stories `real-*` | `Few` and `Gone` may take 90 s more than in good health, where their limit was less. So may the end of a rate's spell, which its next page follows: pods end there all the time, without stale markers. A story begins once its rules are at most that much further behind | `--no-confirmation` |
 | `TestRareDeltasBesideAnOutageHoldNoPage` | The page comes by 840 s. Its gap began at 730 s | By 800 s, as before |
-| `TestAFewClientsThatRepeatHandshakesHoldNoTenant`, `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` | Not run: they only limit a dead host's page | The same limit |
+| `TestAFewClientsThatRepeatHandshakesHoldNoTenant`, `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` | A second tenant, whose page may take 90 s more | The same limit |
 | `TestRulesGiveWhatPrometheusDoesOnCompleteData` | Waits for all of a group's rules, and not one, before it compares | |
 | The scenario `batches` | The same counts of queries. Those that confirm a change are counted apart | |
 
@@ -31,4 +31,21 @@ The simulation's checks that no watermark passes an undelivered point skip a sen
 | `TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlerts` | Runs as it was before an upgrade is finalized. `TestEachRuleThatWouldFireHasANoticeWithItsLabels` plays the same story after that |
 | `TestANoticeHasTheLabelsThatItsAlertsTemplatesGive`, `TestACountThatHasLostASeriesWaitsForASilentSourceAndIsNamed` | Expect a notice for each rule, with `tidemark_alert` |
 
-Second reader: not yet.
+## The second reader's verdict
+
+Agreed, after the three changes below. The checks of false and missed pages in `test/sim/alerts` and `lab/verify` are untouched, and no harness sets `confirm_seconds` to 0 for all its tests. Rule 3 is worked out from the hosts' own scrapes, and gives nothing for a series that ended with a stale marker.
+
+| Test | Verdict |
+|---|---|
+| The stories that limit a page | **Was less strict.** A page about values could get rule 3's time after an earlier spell, and its story was not then played with 0. It now is |
+| Every story's calm end | **Was less strict.** A side lane was first looked at once all alerts had ended, which gave it that time too. It is now also looked at as soon as the main lanes have caught up |
+| The two floods of handshakes | **Was less strict.** They are also the check that a flood loses no page, and did not run under the default. Each now has a second tenant with the default, whose limit is 90 s longer. In one run the pages came after 9.6 and 95.2 s |
+| `TestFleets` | Agreed. The whole target holds with 0 on the same seeds, and under the default only a page that came within 5 s of its confirmation is excused |
+| `TestSimulation` | Agreed. A rule without a side lane has the old limit on every seed, and one with a side lane has only its confirmation more |
+| `lab/verify` | Agreed. `test/faults` runs at five times the speed, where it never judged a target, so nothing there has changed. The targets at true speed are run by hand, with and without the flag |
+| `test/promises` | Agreed. It counts from the window and not from the gap, so it allows the rule's range more than rule 3 would. The old limits need `--no-confirmation`, which `make check-promises` does not give |
+| `TestRareDeltasBesideAnOutageHoldNoPage` | Agreed. 840 s is 730, 105 and 5 |
+| `TestRulesGiveWhatPrometheusDoesOnCompleteData` | Agreed. The comparison is the same, and the wait only adds to it |
+| The scenario `batches` | Agreed. Both counts are exact |
+| The notices | Agreed. They name each rule, and still count the notices and their resolutions |
+| The benchmark's evidence | Agreed. It decides only when a diagnosis is saved |

@@ -105,9 +105,12 @@ func loseAHostDuringAFlood(t *testing.T, clients int) {
 	transport := n.client.Transport.(*http.Transport).Clone()
 	transport.DialContext = elsewhere.DialContext
 	defer transport.CloseIdleConnections()
-	honest := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "honest", "scopes": ["write", "read", "rules"]}`)).Token
+	tokenOf := func(tenant, settings string) string {
+		n.must(t, n.client, adminToken, "PUT", "/admin/tenants/"+tenant, settings)
+		return decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "`+tenant+`", "scopes": ["write", "read", "rules"]}`)).Token
+	}
+	honest, confirming := tokenOf("honest", `{"lateness_seconds": 3, "confirm_seconds": 0}`), tokenOf("confirming", `{"lateness_seconds": 3}`)
 	culprit := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "culprit", "scopes": ["read"]}`)).Token
-	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", `{"lateness_seconds": 3, "confirm_seconds": 0}`)
 	n.must(t, &http.Client{Transport: transport}, culprit, "GET", "/api/v1/status/buildinfo", "")
 
 	scrape := func(hosts ...string) {
@@ -116,13 +119,17 @@ func loseAHostDuringAFlood(t *testing.T, clients int) {
 		for _, host := range hosts {
 			fmt.Fprintf(&lines, "load,host=%s value=1 %d\n", host, time.Now().UnixMilli())
 		}
-		n.must(t, n.client, honest, "POST", "/api/v2/write?precision=ms", lines.String())
+		for _, token := range []string{honest, confirming} {
+			n.must(t, n.client, token, "POST", "/api/v2/write?precision=ms", lines.String())
+		}
 	}
 	for range 10 {
 		scrape("a", "b")
 	}
-	n.must(t, n.client, honest, "POST", "/prometheus/config/v1/rules/n",
-		`{name: g, interval: 1s, rules: [{alert: Dead, expr: 'absent_over_time(load_value{host="b"}[5s])'}]}`)
+	for _, token := range []string{honest, confirming} {
+		n.must(t, n.client, token, "POST", "/prometheus/config/v1/rules/n",
+			`{name: g, interval: 1s, rules: [{alert: Dead, expr: 'absent_over_time(load_value{host="b"}[5s])'}]}`)
+	}
 	for range 10 {
 		scrape("a", "b")
 	}
@@ -142,13 +149,18 @@ func loseAHostDuringAFlood(t *testing.T, clients int) {
 	scrape("a", "b")
 
 	died := time.Now()
-	for !strings.Contains(n.must(t, n.client, honest, "GET", "/api/v1/alerts", "").body, `"Dead"`) {
-		if time.Since(died) > 2*time.Minute {
-			t.Fatalf("no page for 2 minutes, where 9 s are usual: %s", n.must(t, n.client, honest, "GET", "/api/v1/watermark", "").body)
+	awaitPage := func(token string, confirmation time.Duration) {
+		for !strings.Contains(n.must(t, n.client, token, "GET", "/api/v1/alerts", "").body, `"Dead"`) {
+			if time.Since(died) > confirmation+2*time.Minute {
+				t.Fatalf("no page for 2 minutes, where 9 s are usual, beyond a confirmation of %v: %s",
+					confirmation, n.must(t, n.client, token, "GET", "/api/v1/watermark", "").body)
+			}
+			scrape("a")
 		}
-		scrape("a")
+		t.Logf("the page came %.1f s after the host died", time.Since(died).Seconds())
 	}
-	t.Logf("the page came %.1f s after the host died", time.Since(died).Seconds())
+	awaitPage(honest, 0)
+	awaitPage(confirming, 90*time.Second) // The default adds a retry horizon to the lateness.
 }
 
 // must makes a request that has to succeed.

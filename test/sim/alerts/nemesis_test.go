@@ -61,8 +61,9 @@ func (w *world) calm(latest time.Duration) {
 		w.Require(w.Now < w.troubledUntil+catchUpTime || w.awaitsRollCall(), "alerts stalled: %s", w.behind())
 		w.Require(w.Now < latest, "writes stalled: they are still being refused")
 	}
-	w.outlastAlerts()
 	w.awaitConfirmations()
+	w.outlastAlerts()
+	w.awaitConfirmations() // The alerts that were outlasted may have ended for lack of points.
 	for began := w.Now; !w.allHeard(began); {
 		w.Pass(2 * sec)
 	}

@@ -373,8 +373,8 @@ func TestFailuresWithoutEndDelayAPageByThreeHorizons(t *testing.T) {
 // awaitConfirmed lets time pass until a spell has paged, or its gap has been confirmed and paged for. It returns how
 // long after its window that may be, or 0 if there is nothing to confirm.
 func (a *truth) awaitConfirmed(w *world, s spell) time.Duration {
-	w.limitsMissingData = w.limitsMissingData || a.aboutMissingData
 	after := a.confirmedAfter(s.start)
+	w.limitsMissingData = w.limitsMissingData || a.aboutMissingData || after > 0
 	if after == 0 {
 		return 0
 	}
