@@ -38,12 +38,13 @@ func (s *step) rewind(ctx context.Context, state *rulestate.Group) error {
 
 // afterOldDate returns the time from which a group is to go on if it has run with an old date that is now set right, or zero.
 //
-// A group that was set back returns to where it was, once the clock is as far ahead of it as it went back. One that was made
+// A group that was set back returns to where it was, once the clock has leapt as far ahead of it as it went back. One that was made
 // under the old date has nowhere to return to. If no delay could have put it so far behind the watermark, it goes on
 // from two retry horizons before that, which covers the freeze that has followed the correction.
 func (s *step) afterOldDate(state *rulestate.Group) int64 {
 	switch {
-	case state.Next < state.Left && s.owner.Clock()-state.Next+s.work.group.Interval.Milliseconds() >= state.SetBack:
+	case state.Next < state.Left && s.owner.Clock()-state.Next+s.work.group.Interval.Milliseconds() >= state.SetBack &&
+		s.owner.Timeline().LeaptSince(state.Next) > state.SetBack/2: // If the clock has run through most of that, the group was only held.
 		return state.Left
 	case s.isYearsBehind(state, s.outlook.Tenant):
 		return s.outlook.Tenant - s.wait() - 2*s.tenant.Settings.RetryHorizon().Milliseconds()

@@ -30,6 +30,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -137,6 +138,8 @@ type Replica interface {
 	// Outlook is the tenant's in this partition, and Clock the partition's clock.
 	Outlook(t *tenant.Tenant) watermark.Outlook
 	Clock() int64
+	// Timeline has the leaps of that clock.
+	Timeline() timeline.Timeline
 	// RecoveredAt is the time of the partition's latest recovery, or 0.
 	RecoveredAt() int64
 }

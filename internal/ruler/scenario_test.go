@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rules"
@@ -90,7 +91,8 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		for _, n := range w.nodes {
 			n.clock.step.Store(int64(number("by")) * int64(time.Second))
 		}
-		w.ahead.Store(int64(number("by")) * 1000)
+		now, by := time.Now().UnixMilli(), int64(number("by"))*1000
+		w.leapt.Store(new(timeline.Timeline{Now: now + w.ahead.Swap(by)}.Then(now + by)))
 	case "restart":
 		for i := range nodes {
 			w.restart(i)

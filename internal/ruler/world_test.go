@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -72,6 +73,8 @@ type world struct {
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
 	queries atomic.Int64
+	// leapt has the latest step of the date in a scenario, if that was forwards.
+	leapt atomic.Pointer[timeline.Timeline]
 	// confirming counts the queries that confirm a change of an alert, which queries leaves out.
 	confirming       atomic.Int64
 	views            atomic.Int64
@@ -436,6 +439,10 @@ func (r *fakeReplica) ID() model.Partition                      { return r.id }
 func (r *fakeReplica) Rules() *rulestate.State                  { return r.state }
 func (r *fakeReplica) Outlook(*tenant.Tenant) watermark.Outlook { return r.w.outlook() }
 func (r *fakeReplica) Clock() int64                             { return r.w.arrived() + r.w.ahead.Load() }
+
+func (r *fakeReplica) Timeline() timeline.Timeline {
+	return *cmp.Or(r.w.leapt.Load(), &timeline.Timeline{})
+}
 
 func (r *fakeReplica) RecoveredAt() int64 { return r.w.recovered[r.id].Load() }
 

@@ -55,4 +55,4 @@ Second reader, 2027-01-10. **The verdict stands** for [the twins](../each-source
 
 I tried a new tenant's rules going by its senders' time, as after a leap. That is right for fast nodes. But an exporter whose points are always ten minutes old would then have every page ten minutes later, and a rule about that very lag would never fire. For silent senders, any longer wait is that of a dead host's page after a true stop.
 
-The skipped windows have a fix, and are now [U1504](u1504-a-hold-after-a-correction-skips-windows.md).
+The skipped windows had a fix, which is [U1504](u1504-a-hold-after-a-correction-skips-windows.md).

@@ -116,6 +116,14 @@ func (l Timeline) IsUndoneBy(now int64) bool {
 	return false
 }
 
+// LeaptSince returns how many of the milliseconds since a time the clock has leapt over.
+func (l Timeline) LeaptSince(at int64) (leapt int64) {
+	for _, leap := range l.Leaps {
+		leapt += max(leap.To-max(leap.From, at), 0)
+	}
+	return leapt
+}
+
 // LeaptOver reports whether the clock has leapt over a time, or to just before it. A clock that is set back to such a
 // time takes back a leap, and none of the time that it ran through before that.
 func (l Timeline) LeaptOver(at int64) bool {
