@@ -50,3 +50,7 @@ So those 6,200 queries a second would take about 2.5 cores in all if each read o
 - Which records are short is kept in memory. A new leader knows it only while the gap is open or was filled lately.
 - An alert goes by its records, short or not, if their recorder's group was edited since they were made, or if the gap gave a series that the recorder would not have.
 - Where a rule has no early passes, its other alerts wait with it, and so do rules that read its `ALERTS`.
+
+## A try during a hold put off the next
+
+The simulation with 500 seeds found rules that stood still for 6 to 8 s after a hold had ended: seed 348 of `TestSimulation`, and seed 24 of `TestFleets/mixed`. A waiting rule pauses for up to 30 s between tries. It counted that from the clock, so a try late in a hold outlasted the hold. It now counts from the watermark, which is the same in health.

@@ -53,7 +53,8 @@ func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, ca
 	if w.inputsWritten == latest-interval {
 		pause = s.outlook.Limit - latest - s.wait() - watermarkStep.Milliseconds() // The recorders are about to write that window.
 	}
-	w.retryAt = max(min(s.outlook.Limit+pause, s.confirmedAt(cause.Due), s.work.early.limitDue), s.outlook.Limit)
+	// The pause counts from the watermark, so that a try during a hold does not put off the one at its end.
+	w.retryAt = max(min(s.outlook.Tenant+pause, s.confirmedAt(cause.Due), s.work.early.limitDue), s.outlook.Limit)
 }
 
 // inputsWritten returns the last of a lane's windows, up to a latest, for which all rules that it reads have written.
