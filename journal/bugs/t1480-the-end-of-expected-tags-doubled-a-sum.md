@@ -36,3 +36,9 @@ Those two histories rule out a fix that looks only at the two series. They do no
 The last is the one to build.
 
 `TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **It has one, so it stays open.** Release 0.4.0 gave the right sum, which shows that this is a price of the join and no limit. The two histories also differ at the next flush: a second program leaves the first series running, and the Agent's change does not. So the doubling need last one flush, and not five minutes.
+
+The join could leave out a series with its host's tag once the same series without that tag has had two points since its last. That drops a second program's gauge early if it is slower than the first, so the Agent's own sign is the better fix. Neither is small, and neither is built.

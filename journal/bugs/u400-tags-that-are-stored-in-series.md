@@ -24,3 +24,7 @@ The doubling at a change of tags has no such pair of histories, so the bug stays
 ## The test
 
 `TestTagsThatAreStoredInAHostsSeriesMergeNoneOfThem` in `test/cluster` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **It stays open.** The two histories of the merging hold only as long as nothing may be renamed, and `datadog_host_tags=false` already ends it for an operator who accepts that. A gauge's collision is a clear refusal. The room and the double count at a change of tags have no two histories, and happen once for most hosts. Their fix is to count the renamed series as the same ones, and to compare a late point with both.

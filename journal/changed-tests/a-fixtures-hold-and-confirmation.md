@@ -9,4 +9,8 @@ The test now sets `confirm_seconds=0` before the release, and checks the hold on
 
 The other way was to let a release confirm all earlier gaps. An operator who releases a tenant may well expect that. It needs the time of the release in the outlook, and was not built.
 
-Second reader: not yet.
+## The second reader's verdict
+
+Agreed. The default now promises this tenant's page only after an hour, so the old limit can hold only with 0, and it does. The second look at the hold makes the test stricter. That a release brings the page under the default is checked by `TestAReleaseBringsTheDeadRacksPage`.
+
+The manual still said that released alerts page at once. It now says that a young gap is confirmed first.

@@ -43,7 +43,7 @@ Agreed, after the three changes below. The checks of false and missed pages in `
 | `TestFleets` | Agreed. The whole target holds with 0 on the same seeds, and under the default only a page that came within 5 s of its confirmation is excused |
 | `TestSimulation` | Agreed. A rule without a side lane has the old limit on every seed, and one with a side lane has only its confirmation more |
 | `lab/verify` | Agreed. `test/faults` runs at five times the speed, where it never judged a target, so nothing there has changed. The targets at true speed are run by hand, with and without the flag |
-| `test/promises` | Agreed. It counts from the window and not from the gap, so it allows the rule's range more than rule 3 would. The old limits need `--no-confirmation`, which `make check-promises` does not give |
+| `test/promises` | Agreed. It counts from the window and not from the gap, so it allows the rule's range more than rule 3 would. A rate's page gets more time only within 117 s of its last spell's end, though without asking whether a gap ended that. The old limits need `--no-confirmation`, which `make check-promises` does not give |
 | `TestRareDeltasBesideAnOutageHoldNoPage` | Agreed. 840 s is 730, 105 and 5 |
 | `TestRulesGiveWhatPrometheusDoesOnCompleteData` | Agreed. The comparison is the same, and the wait only adds to it |
 | The scenario `batches` | Agreed. Both counts are exact |

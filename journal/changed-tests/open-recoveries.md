@@ -31,4 +31,4 @@
 | `TestTheHeadKeepsEverySealedPointThroughAnyHistory` | Agreed. It makes the same draws. Its one new exception, `undeleted`, stays empty in this test. A list now counts only for the tenants that it names, as in a restore |
 | The tests of the restore's mending | **Agreed but for one.** Most checked that the mending destroyed nothing, and nothing deletes now. Of the four new tests, two compare all six metrics, and two look at one |
 
-The one is `TestARestoreRecordsNothingFromPointsThatWereDeletedAfterTheBackup`. That no record counts a deleted point is still wanted, and no new test had its history. It is back as `TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup`, and fails: [U1500](../bugs/u1500-rules-record-points-that-a-restore-brought-back.md).
+The one is `TestARestoreRecordsNothingFromPointsThatWereDeletedAfterTheBackup`. That no record counts a deleted point is still wanted, and no new test had its history. It is back as `TestNothingIsRecordedFromPointsThatWereDeletedAfterTheBackup`, and failed. That was [U1500](../bugs/u1500-rules-record-points-that-a-restore-brought-back.md), which is fixed.
