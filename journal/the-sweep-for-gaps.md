@@ -60,6 +60,7 @@ That flattered it. These are shares of a real node's profile over 30 s, on a bus
 | Every 3 s, reading each changed record (one run) | 1.0% | 0.1% |
 | The same, but one record for a run of series that changed alike | 0.75, 0.58, 0.75% | 0.17, 1.08, 0% |
 | Every 6 s | 0.44, 0.30, 0.52% | 0, 0, 0.61% |
+| The same, with labels read later, as it is now (one run) | 0.43% | 0% |
 
 We had guessed that answering would be free. It was not, because a dead host of a large tenant had its labels looked up in the instant before its witness came. Labels are now read only for a sender that has had no witness for two sweeps.
 The shortcut for runs gained nothing that `BenchmarkSweep` could show. To decide anything, the sweep would have to run every 3 s again, and should then keep each page's earliest due time.
