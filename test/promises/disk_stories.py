@@ -96,6 +96,7 @@ def recover_behind(run):
             n.stop(signal.SIGTERM)
         c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
+        c.confirm_tokens()
         c.accept_loss()
     time.sleep(20)
     look(new, left)
@@ -125,6 +126,7 @@ def recover_stale(run):
         [n.stop() for n in (*lost, current)]
         c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
+        c.confirm_tokens()
         c.accept_loss()
         c.settle(60)
         time.sleep(30)
@@ -159,6 +161,7 @@ def recover_choice(run):
             [n.stop() for n in (*lost, current)]
             c.recover([ids[x] for x in lost])
             [n.start() for n in c.nodes]
+            c.confirm_tokens()
             c.accept_loss()
             time.sleep(25)
             c.must("POST", "/admin/tokens/confirm", {"ids": [later["id"]]})
@@ -187,6 +190,7 @@ def recover_reset(run):
             [n.stop(signal.SIGTERM) for n in c.nodes]
             c.recover([ids[lost]], *["--reset", ",".join(gone)] * bool(gone))
             [n.start() for n in c.nodes]
+            c.confirm_tokens()
             c.accept_loss()
         if gone:
             run.claim("D18", c.command(left, "restore", f"{run.dir}/backup{replicas}").returncode == 0, "a restore fills in what was reset")
@@ -235,6 +239,7 @@ def recover_marks(run):
         c.recover([ids[n] for n in lost])
         left.start()
         c.settle()
+        c.confirm_tokens()
         judge_marks(c, shop, True, "at the survivor")
         c.join(), c.join()
         run.claim("D18", c.replicated(), "replicas are rebuilt after a recovery")

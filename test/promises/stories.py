@@ -304,6 +304,7 @@ def recover(run, count=3):
             run.claim("D18", c.command(n, *args, "--accept-loss").returncode == 0, "recover succeeds")
         [n.start() for n in c.nodes]
         c.settle()
+        c.confirm_tokens()
         c.accept_loss()
         c.join(), c.join()
         run.claim("D18", c.replicated(), "replicas are rebuilt after a recovery")

@@ -1,0 +1,150 @@
+"""Trouble that reaches every tenant at once. These stories need a program that was built with TAGS=faults."""
+import collections
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import Cluster, now, until
+from judge import millis
+from load import DAY, RULES, Load, Tenant, key
+from steps import ms, recorded
+from stories import Run, story
+
+NEVER = float("inf")
+STEP = 10_000  # Between a host's points, and between windows, in milliseconds.
+GROUP = {"name": "g", "interval": "10s", "rules": [
+    {"alert": "Dead", "expr": "count_over_time(up_x[1h]) unless count_over_time(up_x[10s])"},
+    {"alert": "Hot", "expr": "last_over_time(up_x[10s]) > 5"}]}
+
+
+class Relay:
+    """A tenant's only sender. It keeps its five hosts' points until they are taken. `Dead` fires if even one is missing."""
+
+    def __init__(self, c: Cluster, load: Load, name: str) -> None:
+        self.load, self.tenant = load, Tenant(c, name, partitions=2)
+        self.next = ms() + random.Random(f"{load.seed}/{name}").randrange(STEP)
+        self.death, self.breach, self.broken_until = NEVER, NEVER, 0.0
+        load.every(name, 0, self.send)
+
+    def measure(self, t: int) -> list[list[object]]:
+        value = 9.0 if self.breach <= t < self.breach + 2 * STEP else 1.0
+        return [[key("up_x", host=f"h{h}"), t, value if h == 1 else 1.0] for h in range(5) if h > 0 or t < self.death]
+
+    def send(self, rng: random.Random) -> None:
+        if self.load.stopping.wait(max(0, self.next / 1000 - now())):
+            return
+        times = range(self.next, max(self.next, ms()) + 1, STEP)
+        points, node = [p for t in times for p in self.measure(t)], self.load.any(rng, "intake")
+        if now() < self.broken_until:
+            self.tenant.break_off(node, points, "remote")
+        elif self.tenant.write(node, points, live=True).ok:
+            self.next = times[-1] + STEP
+            return
+        self.load.stopping.wait(rng.uniform(2, 10))
+
+    def due(self) -> dict[tuple[str, str, str], float]:
+        """Gives the alerts that must page, and the earliest start of each."""
+        causes = {("Dead", "h0"): self.death, ("Hot", "h1"): self.breach}
+        return {(self.tenant.name, *alert): t for alert, t in causes.items() if t < NEVER}
+
+
+def start_relays(run: Run, c: Cluster, count: int) -> tuple[Load, list[Relay]]:
+    c.must("PUT", "/admin/tenants/_default", {"retry_horizon_seconds": 45})
+    load = Load(c, run.seed)
+    with ThreadPoolExecutor(8) as pool:
+        relays = list(pool.map(lambda i: Relay(c, load, f"t{i}"), range(count)))
+        time.sleep(40)
+        list(pool.map(lambda r: c.must("POST", RULES + "n", GROUP, tenant=r.tenant.name), relays))
+
+    def read(rng: random.Random) -> None:
+        rng.choice(relays).tenant.read(load.any(rng), "points", {}, ms() - 120_000, ms())
+    load.every("reader", 0.1, read)
+    time.sleep(20)
+    return load, relays
+
+
+def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay]) -> None:
+    due = {alert: t for r in relays for alert, t in r.due().items()}
+
+    def starts() -> set[tuple[tuple[str, str, str], int]]:
+        pages = [p for p in recorded(run, "page") if p["labels"]["alertname"] in ("Dead", "Hot")]
+        return {(tuple(p["labels"][k] for k in ("tenant", "alertname", "host")), millis(p["starts"])) for p in pages}
+
+    def missed() -> list[tuple[str, str, str]]:
+        return sorted(set(due) - {alert for alert, _ in starts()})
+
+    t0 = now()
+    until(lambda: not missed() or time.sleep(5), 300)
+    print(f"  waited {now() - t0:.0f} s for {len(due)} pages", flush=True)
+    lost = missed()
+    false = sorted(s for s in starts() if not due.get(s[0], NEVER) <= s[1] <= due.get(s[0], NEVER) + 2 * STEP)
+    load.stop()
+    run.claim("B1 B11 G10", not false, f"every page is true, and has its true start: {len(false)} are not {false[:3]}")
+    run.claim("G11 R16", not lost, f"every host that died or breached has paged: {len(lost)} have not {lost[:3]}")
+    for i, r in enumerate(relays):
+        r.tenant.read(c.nodes[i % len(c.nodes)], "points", {}, ms() - DAY, ms())
+
+
+def count_holds(c: Cluster) -> dict[str, int]:
+    held = c.nodes[0].call("GET", "/admin/held?limit=100")
+    return dict(collections.Counter(reason for reason in held.text.split('"reason":"')[1:] for reason in reason.split('"')[:1]))
+
+
+@story
+def many_tenants(run: Run) -> None:
+    """1,300 tenants are all refused, all served slowly, all break off their uploads, and lose a node. Hosts die and breach meanwhile."""
+    c = run.cluster(partitions=16, tls=False)
+    c.form(3)
+    load, relays = start_relays(run, c, 1300)
+    kinds, seconds = run.faults or ["full", "slow", "broken", "pause"], 50
+    unharmed = run.rng.sample(relays, len(relays))
+    for kind in run.rng.sample(kinds, len(kinds)):
+        for r in [unharmed.pop() for _ in range(10)]:
+            r.death, r.breach = (ms() + run.rng.randrange(seconds * 1000) for _ in range(2))
+        nodes = c.nodes[-1:] if kind == "pause" else c.nodes
+        with run.fault(c, kind, nodes, majority=len(nodes) > 1, frozen=kind == "pause"):
+            if kind == "pause":
+                nodes[0].pause()
+            elif kind == "broken":
+                for r in relays:
+                    r.broken_until = now() + seconds
+            else:
+                for n in nodes:
+                    assert n.call("POST", "/admin/faults", {"disk": kind, "seconds": seconds}).ok, "the program takes no faults"
+            time.sleep(seconds - 5)
+            print("  held for", count_holds(c), flush=True)
+            time.sleep(5)
+            nodes[0].resume()
+        time.sleep(run.rng.choice([10, 30]))
+    judge_relays(run, c, load, relays)
+
+
+@story
+def leap(run: Run) -> None:
+    """All nodes are restarted with clocks that are two hours ahead, and later with the right ones. Hosts die and breach meanwhile."""
+    c = run.cluster(partitions=8, tls=False)
+    c.form(3)
+    load, relays = start_relays(run, c, 12)
+    behind = Path(run.dir, "clock")
+    behind.write_text("-2h")
+
+    def ask_without_time(rng: random.Random) -> None:
+        tenant = rng.choice(relays).tenant
+        a = tenant.add("answer", tenant.call(load.any(rng), "GET", "/api/v1/query?query=up_x"))
+        if a.ok and a.json()["tidemark"]["complete"]:
+            run.claim("B10 G6", a.json()["data"]["result"], "a complete answer about the present has the running series")
+    load.every("present", 0.5, ask_without_time)
+    unharmed = run.rng.sample(relays, len(relays))
+    for name, environment in (("leap", {"TIDEMARK_FAST_CLOCK": str(behind)}), ("leap-back", {})):
+        for r in [unharmed.pop() for _ in range(3)]:
+            r.death, r.breach = (ms() + run.rng.randrange(60_000) for _ in range(2))
+        with run.fault(c, name, c.nodes, majority=True):
+            for n in c.nodes:
+                n.stop()
+            for n in c.nodes:
+                n.start(environment)
+        time.sleep(70)
+        run.strike(c, run.rng.choice(["pause", "isolate"]))
+        print("  held for", count_holds(c), flush=True)
+    judge_relays(run, c, load, relays)
