@@ -1,11 +1,13 @@
-"""Trouble that reaches every tenant at once. These stories need a program that was built with TAGS=faults."""
+"""Trouble that reaches every tenant at once. `many-tenants` and `leap` need a program that was built with TAGS=faults."""
 import collections
+import os
 import random
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, now, until
+from cluster import Cluster, Node, now, sh, until
 from judge import millis
 from load import DAY, RULES, Load, Tenant, key
 from steps import ms, recorded
@@ -148,3 +150,35 @@ def leap(run: Run) -> None:
         run.strike(c, run.rng.choice(["pause", "isolate"]))
         print("  held for", count_holds(c), flush=True)
     judge_relays(run, c, load, relays)
+
+
+@story
+def slow_machine(run: Run) -> None:
+    """One node after another shares a single core with five busy programs, so that its leaders and reads move. Nodes fail meanwhile."""
+    c = run.cluster("--block-duration", "20s")
+    c.form(3)
+    load, cores = run.load(c), os.sched_getaffinity(0)
+    core = str(min(cores))
+    for slow in run.rng.sample(c.nodes, 2):
+        spin = ["setpriv", "--pdeathsig", "KILL", "taskset", "-c", core, "sh", "-c", "while :; do :; done"]
+        rivals = [subprocess.Popen(spin) for _ in range(5)]
+        with run.fault(c, "slow-machine", [slow]):
+            sh("taskset", "-apc", core, str(slow.process.pid))
+
+            def is_slow(node: Node = slow) -> bool:
+                weight = node.call("GET", "/-/weight")
+                return weight.ok and weight.text.strip() != "100%"
+            run.claim("checker", until(is_slow, 60), "the node was found to be slow")
+            time.sleep(20)
+            other = run.rng.choice([n for n in c.nodes if n is not slow])
+            with run.fault(c, "kill", [other], majority=True):  # The majority now needs the slow node.
+                other.stop()
+                time.sleep(12)
+                other.start()
+            time.sleep(15)
+            for p in rivals:
+                p.kill()
+                p.wait()
+            sh("taskset", "-apc", ",".join(map(str, cores)), str(slow.process.pid))
+        run.storm(c, run.seconds / 12)
+    run.finish(c, load)
