@@ -60,7 +60,7 @@ def start_relays(run: Run, c: Cluster, count: int) -> tuple[Load, list[Relay]]:
         list(pool.map(lambda r: c.must("POST", RULES + "n", GROUP, tenant=r.tenant.name), relays))
 
     def read(rng: random.Random) -> None:
-        rng.choice(relays).tenant.read(load.any(rng), "points", {}, ms() - 120_000, ms())
+        rng.choice(relays).tenant.read(load.any(rng), "points", {"__name__": "up_x"}, ms() - 120_000, ms())
     load.every("reader", 0.1, read)
     time.sleep(20)
     return load, relays
@@ -85,7 +85,7 @@ def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay]) -> None:
     run.claim("B1 B11 G10", not false, f"every page is true, and has its true start: {len(false)} are not {false[:3]}")
     run.claim("G11 R16", not lost, f"every host that died or breached has paged: {len(lost)} have not {lost[:3]}")
     for i, r in enumerate(relays):
-        r.tenant.read(c.nodes[i % len(c.nodes)], "points", {}, ms() - DAY, ms())
+        r.tenant.read(c.nodes[i % len(c.nodes)], "points", {"__name__": "up_x"}, ms() - DAY, ms())
 
 
 def count_holds(c: Cluster) -> dict[str, int]:
