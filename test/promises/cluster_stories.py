@@ -2,6 +2,7 @@
 import collections
 import os
 import random
+import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,12 +20,16 @@ GROUP = {"name": "g", "interval": "10s", "rules": [
     {"alert": "Dead", "expr": "count_over_time(up_x[1h]) unless count_over_time(up_x[10s])"},
     {"alert": "Hot", "expr": "last_over_time(up_x[10s]) > 5"}]}
 
+ORDERS = {"full": {"disk": "full"}, "stalled": {"stall_partition": 1}, "slow": {"peer_delay_ms": 400}}
+
 
 class Relay:
-    """A tenant's only sender. It keeps its five hosts' points until they are taken. `Dead` fires if even one is missing."""
+    """A tenant's only sender. It keeps its five hosts' points until they are taken. `Dead` fires if even one is missing.
+    All relays use the first node while it answers, since it takes a thousand tenants at one node to hold them all at once."""
 
     def __init__(self, c: Cluster, load: Load, name: str) -> None:
-        self.load, self.tenant = load, Tenant(c, name, partitions=2)
+        self.load, self.tenant = load, Tenant(c, name, partitions=4)
+        self.answered = True
         self.next = ms() + random.Random(f"{load.seed}/{name}").randrange(STEP)
         self.death, self.breach, self.broken_until = NEVER, NEVER, 0.0
         load.every(name, 0, self.send)
@@ -37,12 +42,16 @@ class Relay:
         if self.load.stopping.wait(max(0, self.next / 1000 - now())):
             return
         times = range(self.next, max(self.next, ms()) + 1, STEP)
-        points, node = [p for t in times for p in self.measure(t)], self.load.any(rng, "intake")
+        points = [p for t in times for p in self.measure(t)]
+        node = self.load.cluster.nodes[0] if self.answered else self.load.any(rng, "intake")
         if now() < self.broken_until:
             self.tenant.break_off(node, points, "remote")
-        elif self.tenant.write(node, points, live=True).ok:
-            self.next = times[-1] + STEP
-            return
+        else:
+            answer = self.tenant.write(node, points, live=True)
+            self.answered = answer.status > 0
+            if answer.ok:
+                self.next = times[-1] + STEP
+                return
         self.load.stopping.wait(rng.uniform(2, 10))
 
     def due(self) -> dict[tuple[str, str, str], float]:
@@ -89,22 +98,22 @@ def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay]) -> None:
 
 
 def count_holds(c: Cluster) -> dict[str, int]:
-    held = c.nodes[0].call("GET", "/admin/held?limit=100")
-    return dict(collections.Counter(reason for reason in held.text.split('"reason":"')[1:] for reason in reason.split('"')[:1]))
+    held = c.nodes[-1].call("GET", "/admin/held?limit=100")
+    return dict(collections.Counter(re.findall(r'"reason":"(\w+)"', held.text)))
 
 
 @story
 def many_tenants(run: Run) -> None:
-    """1,300 tenants are all refused, all served slowly, all break off their uploads, and lose a node. Hosts die and breach meanwhile."""
-    c = run.cluster(partitions=16, tls=False)
+    """1,300 tenants are refused, are served slowly, break off their uploads, and lose a node. Hosts die and breach meanwhile."""
+    c = run.cluster(partitions=4, tls=False)
     c.form(3)
     load, relays = start_relays(run, c, 1300)
-    kinds, seconds = run.faults or ["full", "slow", "broken", "pause"], 50
+    kinds, seconds = run.faults or [*ORDERS, "broken", "pause"], 50
     unharmed = run.rng.sample(relays, len(relays))
     for kind in run.rng.sample(kinds, len(kinds)):
         for r in [unharmed.pop() for _ in range(10)]:
             r.death, r.breach = (ms() + run.rng.randrange(seconds * 1000) for _ in range(2))
-        nodes = c.nodes[-1:] if kind == "pause" else c.nodes
+        nodes = c.nodes[:1] if kind == "pause" else c.nodes
         with run.fault(c, kind, nodes, majority=len(nodes) > 1, frozen=kind == "pause"):
             if kind == "pause":
                 nodes[0].pause()
@@ -113,7 +122,7 @@ def many_tenants(run: Run) -> None:
                     r.broken_until = now() + seconds
             else:
                 for n in nodes:
-                    assert n.call("POST", "/admin/faults", {"disk": kind, "seconds": seconds}).ok, "the program takes no faults"
+                    assert n.call("POST", "/admin/faults", {**ORDERS[kind], "seconds": seconds}).ok, "the program takes no faults"
             time.sleep(seconds - 5)
             print("  held for", count_holds(c), flush=True)
             time.sleep(5)
