@@ -24,7 +24,7 @@ ORDERS = {"full": {"disk": "full"}, "stalled": {"stall_partition": 1}, "slow": {
 
 
 class Relay:
-    """A tenant's only sender. It keeps its five hosts' points until they are taken. `Dead` fires if even one is missing.
+    """A tenant's only sender. It keeps its ten hosts' points until they are taken. `Dead` fires if even one is missing.
     All relays use the first node while it answers, since it takes a thousand tenants at one node to hold them all at once."""
 
     def __init__(self, c: Cluster, load: Load, name: str) -> None:
@@ -36,7 +36,7 @@ class Relay:
 
     def measure(self, t: int) -> list[list[object]]:
         value = 9.0 if self.breach <= t < self.breach + 2 * STEP else 1.0
-        return [[key("up_x", host=f"h{h}"), t, value if h == 1 else 1.0] for h in range(5) if h > 0 or t < self.death]
+        return [[key("up_x", host=f"h{h}"), t, value if h == 1 else 1.0] for h in range(10) if h > 0 or t < self.death]
 
     def send(self, rng: random.Random) -> None:
         if self.load.stopping.wait(max(0, self.next / 1000 - now())):
