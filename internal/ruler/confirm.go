@@ -29,6 +29,7 @@ func (s *step) confirmation() rules.Confirmation {
 	}
 	c := rules.NewConfirmation(&s.outlook, s.tenant.Settings.Confirm(), s.tenant.Settings.Lateness())
 	c.Dependences, c.ShortRecords = s.dependences(), &entry.shortRecords
+	c.ShortRecords.Lead(s.owner.ledSince, s.time.now)
 	return c
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -89,6 +90,7 @@ func TestFailuresThatNothingSeesStartAndEndNoAlert(t *testing.T) {
 				pages += w.runTo(at)
 				if node := random.IntN(nodes); confirms {
 					w.elect(0, node, false)
+					w.elect(1, node, false)
 				}
 			}
 			pages = strings.Join(slices.Sorted(strings.Lines(pages+w.runTo(1100))), "")
@@ -153,6 +155,39 @@ func TestAnAlertThatWaitsForConfirmationDelaysNoOther(t *testing.T) {
 			assert.Regexp(t, `^a: Slow{(host="b")?} fires from 13\ds\n$`, w.runTo(156), name)
 		})
 	}
+}
+
+// pagesForRecordsOfAGap loads an alert on a recorded count, whose host a's points from 400 s come at 460 s. Host b dies at 700 s.
+func pagesForRecordsOfAGap(t *testing.T, interval, expr string, meanwhile func(*world)) (whileAlive, afterDeath string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1200=5` + "\n" + `load{host="b"} 0-700=5`)
+		w.failUnseen(`load{host="a"}`, 400, 460, 460)
+		w.runTo(20)
+		w.load(`{name: r, interval: 5s, rules: [{record: hosts, expr: 'count(count_over_time(load[10s]))'}]}`, 0)
+		w.load(`{name: g, interval: `+interval+`, rules: [{alert: Few, expr: '`+expr+`'}]}`, 1)
+		w.elect(1, 0, false)
+		whileAlive = w.runTo(460)
+		meanwhile(w)
+		whileAlive += w.runTo(700)
+		afterDeath = w.runTo(1000)
+	})
+	return whileAlive, afterDeath
+}
+
+// The new leader never sees the gap, but only the records that were made in it.
+func TestANewLeaderPagesForNoRecordOfAFilledGap(t *testing.T) {
+	whileAlive, afterDeath := pagesForRecordsOfAGap(t, "5s", "hosts < 2", func(w *world) { w.elect(1, 1, false) })
+	assert.Empty(t, whileAlive)
+	assert.Regexp(t, `^a: Few{} fires from 71\ds\n$`, afterDeath)
+}
+
+func TestARangeOfRecordsPagesForNoGapThatWasFilledBetweenItsWindows(t *testing.T) {
+	if knownbug.Open(t, "U902", "Few{} fires from") {
+		return
+	}
+	whileAlive, _ := pagesForRecordsOfAGap(t, "3m", "min_over_time(hosts[3m]) < 2", func(*world) {})
+	assert.Empty(t, whileAlive)
 }
 
 // Host a's gap has the alerts of its recorder's readers judged by that recorder's expression for a while.

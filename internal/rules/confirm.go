@@ -389,7 +389,7 @@ func isSameResult(a, b promql.Vector) bool {
 func (e *replay) confirm(
 	ctx context.Context, c *confirmer, window int64, breaches, alerts map[string]rulestate.Alert,
 ) (map[string]rulestate.Alert, error) {
-	if c.Span == 0 || (!c.mayWait(window) && !c.ShortRecords.cover(e.rule.Key, window)) {
+	if c.Span == 0 || (!c.mayWait(window) && !c.mayReadShortRecords(window)) {
 		return breaches, nil
 	}
 	changes := e.rule.changesOf(breaches, rulestate.Rule{Alerts: alerts, Early: e.State.Rule(e.rule.Key).Early}, window)

@@ -26,10 +26,22 @@ const (
 )
 
 // ShortRecords has, for each of a group's rules, the last window that may read records which were made during a gap.
-// It is only in memory: a new leader learns it again from the gaps that are open, or were filled lately.
+// It is only in memory, and a gap that has been filled leaves no trace. So any record from before a takeover may be short.
 type ShortRecords struct {
 	mu    sync.Mutex
 	until map[rulestate.RuleKey]int64
+	// ledSince identifies the leadership under which gaps are being noted, and unwatched is the last time before it.
+	ledSince  time.Duration
+	unwatched int64
+}
+
+// Lead is called before a leader judges the group's alerts. now gives the cluster's time, or 0 while that is not known.
+func (s *ShortRecords) Lead(since time.Duration, now func() int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unwatched == 0 || s.ledSince != since {
+		s.ledSince, s.unwatched = since, now()
+	}
 }
 
 func (s *ShortRecords) note(rule rulestate.RuleKey, until int64) {
@@ -41,10 +53,23 @@ func (s *ShortRecords) note(rule rulestate.RuleKey, until int64) {
 	s.until[rule] = max(s.until[rule], until)
 }
 
-func (s *ShortRecords) cover(rule rulestate.RuleKey, window int64) bool {
+func (s *ShortRecords) bounds(rule rulestate.RuleKey) (until, unwatched int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return window <= s.until[rule]
+	return s.until[rule], s.unwatched
+}
+
+// mayReadShortRecords reports whether the rule may read, in a window, records that were made during a gap.
+func (c *confirmer) mayReadShortRecords(window int64) bool {
+	until, unwatched := c.ShortRecords.bounds(c.rule.Key)
+	if window <= until {
+		return true
+	}
+	readsUnwatched := func(d dependence) bool {
+		return d.throughRecords && window <= unwatched+min(d.length, longestRecomputed).Milliseconds()
+	}
+	return window <= unwatched+longestRecomputed.Milliseconds() &&
+		slices.ContainsFunc(slices.Concat(c.Dependences.of(c.rule, present), c.Dependences.of(c.rule, absent)), readsUnwatched)
 }
 
 // withoutShortRecords returns the breaches with those changes undone that only short records bring about. A rule that
@@ -52,11 +77,13 @@ func (s *ShortRecords) cover(rule rulestate.RuleKey, window int64) bool {
 func (c *confirmer) withoutShortRecords(
 	ctx context.Context, external External, window int64, changes []alertChange, breaches, before map[string]rulestate.Alert,
 ) (map[string]rulestate.Alert, error) {
-	if len(changes) == 0 || !c.ShortRecords.cover(c.rule.Key, window) {
+	if len(changes) == 0 || !c.mayReadShortRecords(window) {
 		return breaches, nil
 	}
-	expr, err := query.Prepare((&recomputation{Dependences: c.Dependences, earliest: window}).of(c.rule, window))
-	if err != nil {
+	m := &recomputation{Dependences: c.Dependences, earliest: window}
+	expr, err := query.Prepare(m.of(c.rule, window))
+	// A result that is only close could miss a short breach. That is risked only after a gap that was seen.
+	if until, _ := c.ShortRecords.bounds(c.rule.Key); err != nil || (m.approximate && window > until) {
 		return breaches, nil
 	}
 	vector, err := c.instant(ctx, expr, window)
@@ -92,6 +119,8 @@ type recomputation struct {
 	earliest int64
 	// path has the recorders that are being replaced. One that reads itself reads its records.
 	path []rulestate.RuleKey
+	// approximate says that a recorder is evaluated at the steps of a subquery, and not in its own windows.
+	approximate bool
 }
 
 // of returns a rule's expression for a window. A window of 0 stands for the steps of a subquery.
@@ -175,6 +204,7 @@ func (m *recomputation) seriesOf(v *parser.VectorSelector, window int64) (_ stri
 			}
 			shortest = min(shortest, g.Interval)
 			if window == 0 {
+				m.approximate = true
 				parts = append(parts, r.asRecorded(m.of(r, 0)))
 				continue
 			}
