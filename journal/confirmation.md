@@ -47,7 +47,7 @@ So those 6,200 queries a second would take about 2.5 cores in all if each read o
 - A series that has never been seen, or that ended with a stale marker.
 - A gap that only hides a breach, or keeps an alert as it is. No alert changes then, so nothing asks.
 - A selector whose check for gaps is over a query's limit goes by the stored points.
-- Which records are short is kept in memory. A new leader knows it only while the gap is open or was filled lately.
+- Which records are short is kept in memory. A new leader [doubts all older records](bugs/u901-a-new-leader-paged-for-the-records-of-a-gap.md), but an alert on a range of them [must have seen the gap](bugs/u902-a-range-of-records-pages-for-a-filled-gap.md).
 - An alert goes by its records, short or not, if their recorder's group was edited since they were made, or if the gap gave a series that the recorder would not have.
 - Where a rule has no early passes, its other alerts wait with it, and so do rules that read its `ALERTS`.
 

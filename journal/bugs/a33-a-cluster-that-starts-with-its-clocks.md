@@ -14,7 +14,7 @@ A new cluster or tenant whose nodes' clocks are ahead pages for lack of data, si
 
 ## What is fixed, and what is left
 
-[Each source now confirms a leap](../each-source-confirms-a-leap.md). That ends the cases of a seldom sender, of a tenant half of whose senders share the clocks, and of unmarked queries. `TestNoClocksOutvoteTheSenders` is the oracle.
+[Each source now confirms a leap](../each-source-confirms-a-leap.md). That ends the cases of a seldom sender, of a tenant half of whose senders share the clocks, and of unmarked queries [after the first 30 s](u900-the-first-answers-after-a-leap-are-empty.md). `TestNoClocksOutvoteTheSenders` is the oracle.
 That page has the twins of the first two cases that are left. `TestANewClusterThatStartsAheadFollowsItsSenders` is the marked test.
 The sections below are from before.
 

@@ -1,4 +1,4 @@
-"""Trouble that reaches every tenant at once. `many-tenants` and `leap` need a program that was built with TAGS=faults."""
+"""Trouble that reaches every tenant at once. `many-tenants` and `leap` need a build with TAGS=faults."""
 import collections
 import os
 import random
@@ -25,7 +25,7 @@ ORDERS = {"full": {"disk": "full"}, "stalled": {"stall_partition": 1}, "slow": {
 
 class Relay:
     """A tenant's only sender. It keeps its ten hosts' points until they are taken. `Dead` fires if even one is missing.
-    All relays use the first node while it answers, since it takes a thousand tenants at one node to hold them all at once."""
+    All relays use the first node while it answers, since a node holds all tenants at once only from a thousand."""
 
     def __init__(self, c: Cluster, load: Load, name: str) -> None:
         self.load, self.tenant = load, Tenant(c, name, partitions=4)
@@ -75,7 +75,7 @@ def start_relays(run: Run, c: Cluster, count: int) -> tuple[Load, list[Relay]]:
     return load, relays
 
 
-def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay]) -> None:
+def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay], promise: str) -> None:
     due = {alert: t for r in relays for alert, t in r.due().items()}
 
     def starts() -> set[tuple[tuple[str, str, str], int]]:
@@ -91,8 +91,8 @@ def judge_relays(run: Run, c: Cluster, load: Load, relays: list[Relay]) -> None:
     lost = missed()
     false = sorted(s for s in starts() if not due.get(s[0], NEVER) <= s[1] <= due.get(s[0], NEVER) + 2 * STEP)
     load.stop()
-    run.claim("B1 B11 G10", not false, f"every page is true, and has its true start: {len(false)} are not {false[:3]}")
-    run.claim("G11 R16", not lost, f"every host that died or breached has paged: {len(lost)} have not {lost[:3]}")
+    run.claim("B1 B11 G10 " + promise, not false, f"every page and its start are true, but {len(false)}: {false[:3]}")
+    run.claim("G11 R16 " + promise, not lost, f"every death and breach has paged, but {len(lost)}: {lost[:3]}")
     for i, r in enumerate(relays):
         r.tenant.read(c.nodes[i % len(c.nodes)], "points", {"__name__": "up_x"}, ms() - DAY, ms())
 
@@ -104,7 +104,7 @@ def count_holds(c: Cluster) -> dict[str, int]:
 
 @story
 def many_tenants(run: Run) -> None:
-    """1,300 tenants are refused, are served slowly, break off their uploads, and lose a node. Hosts die and breach meanwhile."""
+    """1,300 tenants are refused, are served slowly, break off their uploads, and lose a node. Hosts die and breach."""
     c = run.cluster(partitions=4, tls=False)
     c.form(3)
     load, relays = start_relays(run, c, 1300)
@@ -122,18 +122,19 @@ def many_tenants(run: Run) -> None:
                     r.broken_until = now() + seconds
             else:
                 for n in nodes:
-                    assert n.call("POST", "/admin/faults", {**ORDERS[kind], "seconds": seconds}).ok, "the program takes no faults"
+                    answer = n.call("POST", "/admin/faults", {**ORDERS[kind], "seconds": seconds})
+                    assert answer.ok, "the program takes no faults"
             time.sleep(seconds - 5)
             print("  held for", count_holds(c), flush=True)
             time.sleep(5)
             nodes[0].resume()
         time.sleep(run.rng.choice([10, 30]))
-    judge_relays(run, c, load, relays)
+    judge_relays(run, c, load, relays, "R23")
 
 
 @story
 def leap(run: Run) -> None:
-    """All nodes are restarted with clocks that are two hours ahead, and later with the right ones. Hosts die and breach meanwhile."""
+    """All nodes restart with clocks that are two hours ahead, and later with the right ones. Hosts die and breach."""
     c = run.cluster(partitions=8, tls=False)
     c.form(3)
     load, relays = start_relays(run, c, 12)
@@ -144,7 +145,7 @@ def leap(run: Run) -> None:
         tenant = rng.choice(relays).tenant
         a = tenant.add("answer", tenant.call(load.any(rng), "GET", "/api/v1/query?query=up_x"))
         if a.ok and a.json()["tidemark"]["complete"]:
-            run.claim("B10 G6", a.json()["data"]["result"], "a complete answer about the present has the running series")
+            run.claim("B10 Q13", a.json()["data"]["result"], "a complete answer about the present has its series")
     load.every("present", 0.5, ask_without_time)
     unharmed = run.rng.sample(relays, len(relays))
     for name, environment in (("leap", {"TIDEMARK_FAST_CLOCK": str(behind)}), ("leap-back", {})):
@@ -158,12 +159,12 @@ def leap(run: Run) -> None:
         time.sleep(70)
         run.strike(c, run.rng.choice(["pause", "isolate"]))
         print("  held for", count_holds(c), flush=True)
-    judge_relays(run, c, load, relays)
+    judge_relays(run, c, load, relays, "R22")
 
 
 @story
 def slow_machine(run: Run) -> None:
-    """One node after another shares a single core with five busy programs, so that its leaders and reads move. Nodes fail meanwhile."""
+    """Two nodes in turn share one core with five busy programs, so that their leaders and reads move. Nodes fail."""
     c = run.cluster("--block-duration", "20s")
     c.form(3)
     load, cores = run.load(c), os.sched_getaffinity(0)
@@ -177,7 +178,7 @@ def slow_machine(run: Run) -> None:
             def is_slow(node: Node = slow) -> bool:
                 weight = node.call("GET", "/-/weight")
                 return weight.ok and weight.text.strip() != "100%"
-            run.claim("checker", until(is_slow, 60), "the node was found to be slow")
+            run.claim("O17", until(is_slow, 60), "the node was found to be slow")
             time.sleep(20)
             other = run.rng.choice([n for n in c.nodes if n is not slow])
             with run.fault(c, "kill", [other], majority=True):  # The majority now needs the slow node.

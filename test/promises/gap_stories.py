@@ -20,7 +20,7 @@ ABOUT_GAPS = {
     "Recorded": f"hosts:count < {HOSTS}",
 }
 GROUPS = {
-    "alerts": [{"alert": name, "expr": expr} for name, expr in ABOUT_GAPS.items()] + [{"alert": "Busy", "expr": "rate(up_x[8s]) > 0.5"}],
+    "alerts": [{"alert": name, "expr": expr} for name, expr in {**ABOUT_GAPS, "Busy": "rate(up_x[8s]) > 0.5"}.items()],
     "records": [{"record": "hosts:count", "expr": "count(count_over_time(up_x[5s]))"}],
 }
 
@@ -58,7 +58,7 @@ def start_hosts(run: Run, c: Cluster, load: Load) -> dict[str, list[Host]]:
 
 @story
 def unseen_gaps(run: Run) -> None:
-    """Single hosts fall silent for up to 25 s and then deliver their points, while nodes fail. In the end some die for good."""
+    """Single hosts fall silent for up to 25 s and then deliver their points, while nodes fail. In the end some die."""
     c = run.cluster(partitions=8, tls=False)
     c.form(3)
     load = Load(c, run.seed)
@@ -96,5 +96,6 @@ def unseen_gaps(run: Run) -> None:
         name, resolved = p["labels"]["alertname"], millis(p["ends"]) / 1000 < p["t0"] + 3600
         if name != "Busy" or resolved:
             when = "ends" if name == "Busy" else "starts"
-            run.record.add("claim", promise="B1 B11 G10", ok=is_due(p, when), what=f"{name} {when} only for a host that has died",
+            run.record.add("claim", promise="B1 B11 G10 R21", ok=is_due(p, when),
+                           what=f"{name} {when} only for a host that has died",
                            tenant=p["labels"]["tenant"], node=p["labels"].get("host", ""), t0=millis(p[when]) / 1000)
