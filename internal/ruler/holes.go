@@ -91,7 +91,7 @@ func (s *step) dependences() *rules.Dependences {
 		s.work.dependences = &rules.Dependences{Graph: groups.graph(), ChangedAt: groups.changedAt, Group: func(id uint64) *rules.Group {
 			g, _ := parse(processors, groups.entries[id].source) // One that is not valid writes nothing.
 			return g
-		}}
+		}, IsDeleted: func(id uint64) bool { return groups.entries[id].source.Superseded() }}
 	}
 	return s.work.dependences
 }

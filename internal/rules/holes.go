@@ -55,8 +55,9 @@ type Dependences struct {
 	Graph *Graph
 	// Group returns one of the graph's groups, or nil.
 	Group func(id uint64) *Group
-	// ChangedAt returns when one of them was last edited. Only confirmation needs it.
+	// ChangedAt returns when one of them was last edited or deleted. Only confirmation needs it, and IsDeleted.
 	ChangedAt func(id uint64) int64
+	IsDeleted func(id uint64) bool
 	known     map[ruleEffect][]dependence
 }
 

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -80,10 +81,11 @@ func (c *confirmer) withoutShortRecords(
 	if len(changes) == 0 || !c.mayReadShortRecords(window) {
 		return breaches, nil
 	}
-	m := &recomputation{Dependences: c.Dependences, earliest: window}
+	m := &recomputation{Dependences: c.Dependences, earliest: window, oldestRecord: math.MaxInt64}
 	expr, err := query.Prepare(m.of(c.rule, window))
 	// A result that is only close could miss a short breach. That is risked only after a gap that was seen.
-	if until, _ := c.ShortRecords.bounds(c.rule.Key); err != nil || (m.approximate && window > until) {
+	until, unwatched := c.ShortRecords.bounds(c.rule.Key)
+	if err != nil || (window > until && (m.approximate || m.oldestRecord > unwatched)) {
 		return breaches, nil
 	}
 	vector, err := c.instant(ctx, expr, window)
@@ -121,6 +123,8 @@ type recomputation struct {
 	path []rulestate.RuleKey
 	// approximate says that a recorder is evaluated at the steps of a subquery, and not in its own windows.
 	approximate bool
+	// oldestRecord is the first of those windows.
+	oldestRecord int64
 }
 
 // of returns a rule's expression for a window. A window of 0 stands for the steps of a subquery.
@@ -195,6 +199,9 @@ func (m *recomputation) seriesOf(v *parser.VectorSelector, window int64) (_ stri
 		if m.earliest = earliest - g.Interval.Milliseconds(); m.ChangedAt(id) >= m.earliest {
 			return "", 0
 		}
+		if m.IsDeleted(id) { // It is still listed while the tenant is held.
+			continue
+		}
 		for _, r := range g.Rules {
 			if !r.Recording || !r.MayBeSeenBy(read) {
 				continue
@@ -209,6 +216,7 @@ func (m *recomputation) seriesOf(v *parser.VectorSelector, window int64) (_ stri
 				continue
 			}
 			own := g.WindowFrom(id, window+1) - g.Interval.Milliseconds()
+			m.oldestRecord = min(m.oldestRecord, own)
 			// This subquery has one step, at that very window.
 			part := fmt.Sprintf("last_over_time(%s[1ms:1ms] offset %dms)", r.asRecorded(m.of(r, own)), window-own)
 			parts = append(parts, part)

@@ -21,9 +21,13 @@ A new leader takes every record from before its time for one that may be short. 
 | Log the windows that may read short records | By argument only. It needs a new format, and the leader may die before it has seen the gap |
 | Check every change of an alert on records, always | By argument only. A range of records is made again by a subquery, whose steps are not the recorder's windows, so it can miss a short breach |
 | After a takeover, check every change that reads older records | Built first. It has the same flaw, after every move of a leader and with no gap at all |
-| The same, but only where the recorder is evaluated in its own windows | Kept. The result then differs only if points have come or gone since |
+| The same, but only where the recorder is evaluated in its own windows | Built next. It doubted the five minutes of a lookback after each new group too, and so filled a hole that `rules skip` had left, which a test forbids |
+| The same, and only if one of those windows is from before the takeover | Kept |
 
-It costs one more query for a window in which such an alert changes, for some minutes after a takeover. Ranges of records are left as [U902](u902-a-range-of-records-pages-for-a-filled-gap.md).
+We had thought that such a result differs from the record only if points have come or gone since. `TestAHoldChangesOnlyWhenAPageIsSent` showed otherwise. A recorder that had been deleted still stood in for its series, as long as a hold kept it in the catalog.
+After a move with new labels, a sum then counted twice, and an alert resolved 30 s late. That could happen after any gap, and is fixed too.
+
+It costs one more query for a window from before the takeover in which such an alert changes. A window that was skipped before a takeover is still filled in, if its readers had not passed it. Ranges of records are left as [U902](u902-a-range-of-records-pages-for-a-filled-gap.md).
 
 ## The tests
 
