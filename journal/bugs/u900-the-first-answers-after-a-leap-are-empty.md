@@ -12,7 +12,7 @@ After all nodes restart with clocks that are ahead, a query that names no time f
 
 ## How it showed
 
-The story `leap` restarts three nodes with clocks two hours ahead, under senders that write every 10 s. With seed 9112 at 21625d15, 46 answers to `up_x` were complete and empty. The last came 31 s after the stop, and all later ones were marked.
+The story `leap` restarts three nodes with clocks two hours ahead, under senders that write every 10 s. With seed 9112 at 21625d15, 46 answers to `up_x` were complete and empty. The last came 31 s after the stop, and all later ones were marked. Release 0.4.0 gave 142, since it marks none.
 The guarantees said that such queries are marked, and [A33](a33-a-cluster-that-starts-with-its-clocks.md) that unmarked queries had ended. The story fails for as long as this is open, but is not part of CI.
 
 ## The cause

@@ -20,6 +20,7 @@ It is the neighbour of [U901](u901-a-new-leader-paged-for-the-records-of-a-gap.m
 | 30 s | 2 |
 | 60 s and 120 s | 3 |
 
+On real nodes, such an alert with an interval of 30 s paged in two tenants of eight. One of those came before any fault.
 Release 0.4.0 has no confirmation, and pages for any such gap.
 
 ## The cause
