@@ -123,6 +123,7 @@
 - [Panels of a held tenant](panels-of-a-held-tenant.md)
 - [What a surge of writes does to readers](peak-ingest.md)
 - [The promise check after the fixes](promise-check-after-the-fixes.md)
+- [The promise check at version 11](promise-check-at-version-11.md)
 - [The promise check at version 4](promise-check-at-version-4.md)
 - [The promise check at version 5](promise-check-at-version-5.md)
 - [The promise check at version 6](promise-check-at-version-6.md)

@@ -450,6 +450,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
 - [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
 - [U700: a second rule's points were dropped, and it was shown as healthy](u700-a-second-rules-points-were-dropped.md)
+- [U901: a new leader paged for the records of a gap that had been filled](u901-a-new-leader-paged-for-the-records-of-a-gap.md)
+- [U902: an alert on a range of records pages for a gap that has been filled **(open)**](u902-a-range-of-records-pages-for-a-filled-gap.md)
 - [U1501: a late page that is over is sent, though it was muted throughout **(open)**](u1501-a-late-page-that-was-muted-throughout.md)
 - [U1502: an alert pages while the rule that would inhibit it catches up **(open)**](u1502-an-inhibitor-whose-rule-is-behind.md)
 - [U1503: the early spells of an alert that flapped through a long hold are passed over **(open)**](u1503-early-spells-of-a-flapping-alert.md)
@@ -757,6 +759,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1221: a fast agent that writes to two tenants stops its relay's queue](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md)
 - [T1222: after a true stop, one tenant's late exporter marks other tenants' queries](t1222-a-late-exporter-marks-other-tenants-queries.md)
 - [T1223: one agent that shares a wrong clock confirms it for every tenant](t1223-one-agent-ends-the-trial-for-all-tenants.md)
+- [U900: the first answers after a leap of the date are empty, and not marked **(open)**](u900-the-first-answers-after-a-leap-are-empty.md)
 
 ## Tenants, strangers and overload
 

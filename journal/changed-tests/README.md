@@ -60,6 +60,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
+- [The stories of recoveries confirm their tokens](stories-confirm-their-tokens.md)
 - [The tests that went with six undone fixes](tests-that-went-with-undone-fixes.md)
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
 - [When a removed rule's pages end](the-ends-of-removed-rules.md)
