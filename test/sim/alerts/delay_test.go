@@ -100,7 +100,7 @@ func TestFleets(t *testing.T) {
 // Each seed must keep every promise, and the pages of all seeds together must meet the target.
 func (s scenario) test(t *testing.T) {
 	t.Parallel()
-	s.measure(t, playing)
+	t.Run("default", func(t *testing.T) { s.measure(t, playing) })
 	t.Run("confirm_seconds=0", func(t *testing.T) { s.measure(t, playingWithoutConfirmation) })
 }
 
