@@ -125,7 +125,26 @@ These are single runs of a quarter of the load, on three nodes with a core each.
 | The fleet's writes: refused, and p99 in ms | 0, 3,129 | 24,289, 8,027 | 0, 2,588 |
 | The fleet's backlog at the end, s | 3 | 56 | 3 |
 
-The middle build had the head start. So the first version made a flood worse, though all its tests passed, and the corrected one is about as good as the old.
+The middle build had the head start. So the first version made a flood worse, though all its tests passed, and the corrections undid that.
+
+Then the full load ran again on the quiet machine, with a flood of 75 s in each cluster and no incidents. New is acc40e17, which has much other work besides. The host was busy during the first pair of runs, which began overloaded and were cut short,
+and it slowed the second new run, which took over 10 cores in health. No answer was wrong, no page false, and every refusal could be retried.
+
+| Flood | | Old, second and third runs | New, second and third | New, first |
+|---|---|---|---|---|
+| 2.5 million a second | Million points stored a second | 2.06, 2.23 | **1.95, 1.95** | 1.42 |
+| | The fleet's writes refused | 9,171, 3,054 | **30,181, 6,917** | 23,456 |
+| | The fleet's backlog, s | 17, 6 | **23, 31** | 40 |
+| | Worst 30 s, of the best | 59%, 52% | 58%, 52% | 65% |
+| 1.2 million | Million points stored a second | 1.65, 1.65 | 1.61, 1.58 | 1.14 |
+| | The fleet's writes refused | 546, 4,385 | 1,022, 7,270 | 13,482 |
+| | The fleet's backlog, s | 10, 9 | 5, 7 | 51 |
+| | Worst 30 s, of the best | 67%, 55% | 69%, 62% | 59% |
+
+The first old run had only 7 and 12 s of its floods. Dashboards' p99 was the timeout in every run, and the benchmark's connections were a limit. The worst 30 s may be those in which the flood makes its series, which we did not check.
+**So under a flood the new build gains nothing, and in the larger one it stores 5 to 13% less and refuses more of the fleet.** We have not traced that. Early refusals are the first suspect, since a sender that is refused backs off for longer than it would have waited.
+
+For the aim of 2 s we also cut the time for which an overbooked node keeps a refusal back, from 4 s to 1.5. That wait is the fix of C4, and no run had senders that ignore `Retry-After`, so we put it back.
 
 ## What is not met, or not measured
 
@@ -133,7 +152,7 @@ The middle build had the head start. So the first version made a flood worse, th
 |---|---|
 | Waiting takes at most 10% of a node | Not met: 14 to 20% while all tenants were held. Outlooks, ticks and the composing of notices have no fixed budget. In health, heartbeats take 9 to 11% of the time used |
 | After a minute without the load balancer, senders catch up in 5 minutes, and windows a minute later | The senders do. Windows, dashboards and writes were not as before when the runs ended, within three minutes |
-| Half as much again as the cluster can take, for 5 minutes | Not measured. The first 4 s of refusals, and those of writes that a partition has not stored in 8 s, come later than 2 s |
+| Half as much again as the cluster can take, for 5 minutes | Not met in 75 s, where the worst half minute stored 52 to 69% of the best, and not run for longer. Refusals come later than 2 s in the first 4 s, for a small tenant, from an overbooked node, and when a partition has not stored a write in 8 s |
 | With one node in six at half speed, p99 is within twice that of health after a minute | Two runs of three, going by the median second and not by p99. All three were as before within a minute |
 | All clients stop at the worst moment | Not measured. With writes stopped in health and dashboards going on, the cores were 64 to 72% of health's |
 

@@ -79,7 +79,7 @@ func TestWhatADroppedSeriesTookIsChargedWhileItIsHeld(t *testing.T) {
 
 // Senders that ignore Retry-After may be spread over so many tenants that none is refused often enough to be slowed by itself.
 func TestARefusalIsKeptBackWhileTooManySendersAreDueBack(t *testing.T) {
-	for booked, want := range map[time.Duration]time.Duration{time.Second: 0, 15 * time.Second: 1500 * time.Millisecond} {
+	for booked, want := range map[time.Duration]time.Duration{time.Second: 0, 15 * time.Second: scheduler.MaxWriteWait} {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.configure("team", func(*tenant.Settings) {})
 			c.machine.saturated.Store(true)
@@ -97,7 +97,7 @@ func TestARefusalIsKeptBackWhileTooManySendersAreDueBack(t *testing.T) {
 }
 
 func TestARefusalIsNotKeptBackFromASenderThatHasWaitedInTheKernel(t *testing.T) {
-	for age, want := range map[time.Duration]time.Duration{time.Second / 2: time.Second, 8 * time.Second: 0} {
+	for age, want := range map[time.Duration]time.Duration{3 * time.Second: time.Second, 8 * time.Second: 0} {
 		simulate(t, func(t *testing.T, c *cluster) {
 			c.configure("team", func(*tenant.Settings) {})
 			c.machine.saturated.Store(true)

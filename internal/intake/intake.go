@@ -27,8 +27,7 @@ const (
 	answerWithin = 9 * time.Second
 
 	// A node that must ask a sender to stay away for longer than overbooked is refusing far more than it can afford to.
-	// It then answers only after keptBackFor.
-	overbooked, keptBackFor = 10 * time.Second, 1500 * time.Millisecond
+	overbooked = 10 * time.Second
 
 	// requestOverhead is the memory that a request takes besides its data: a goroutine's stack and the records of its
 	// batches.
@@ -302,7 +301,7 @@ func (r *request) keepBack(ctx context.Context, err error, waited time.Duration)
 		if r.Age != nil {
 			waited = max(waited, r.Age(ctx))
 		}
-		return keptBackFor - waited
+		return scheduler.MaxWriteWait - waited
 	}
 	return 0
 }

@@ -59,7 +59,7 @@ A saturated node varies `Retry-After` among the senders that it refuses for `ove
 
 Some senders ignore that header, and could become a load of their own. So a node gives a tenant only 50 prompt refusals a second, with a burst of 500, and a body counts once more for each 64 KiB.
 Beyond that it keeps each 503 back for up to a second.
-While the senders that it has refused are due back over 10 seconds ahead, it also answers no `overload` sooner than 1.5 seconds after the request came, whoever's it is.
+While the senders that it has refused are due back over 10 seconds ahead, it also answers no `overload` sooner than 4 seconds after the request came, whoever's it is.
 
 ## Memory
 
