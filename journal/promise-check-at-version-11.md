@@ -7,7 +7,7 @@ Area: Checking the fixes
 Someone who had written none of this version's code ran both checkers and an outside one, with seeds that had not been used. Fixes were landing meanwhile, so each run has its own commit.
 The loads were small, three runs went at a time, and the machine's 32 cores had a load of 30 to 150.
 
-No acknowledged point was lost, doubled or missing from a complete answer about its time. No page was lost, and every refusal could be retried. Three bugs showed, all in stories that were written for this check:
+No acknowledged point was lost, doubled or missing from a complete answer about its time. No page was lost, and every refusal could be retried. One run ended without an alert's resolution, probably too soon. Three bugs showed, all in stories that were written for this check:
 
 | Bug | What | In 9bd76629 | Now |
 |---|---|---|---|
@@ -31,6 +31,8 @@ Confirmation is in every commit from 2a9c8d81 on. A plus marks a commit with the
 | 9d220299 | 9119 | `--varied --items` | 227,760 | 169 | Kept |
 | 9d220299 | 9117 | Upgrade, blocks, `--nodes 5 --delete --pairs --varied` | 144,470 | 169 | Kept |
 | ac776c1e | 9108 | Blocks, `--nodes 5 --pairs --panels --faults kill,pause,bucket-down,bucket-slow,slow-reads,late-calls,reshard,slow-disk` | 107,790 | 86 | Kept |
+| d0d6dda9+ | 9125 | Upgrade, blocks, `--delete --pairs --items` | 112,840 | 73 | Kept |
+| d0d6dda9+ | 9124 | Blocks, `--pairs --delete --items` | 3,180,010 | 90 | Kept |
 
 ## The second checker
 
@@ -53,6 +55,11 @@ Each is `test/promises/check.py STORY --seed SEED`.
 | e572451f, with a draft of that fix | 9116 | `recover-behind guards recover-stale recover-marks old-copy restore-defaults` | Held |
 | 3666a4a1+ | 9120 | `unseen-gaps --seconds 200` | Held |
 | 3666a4a1+ | 9122 | The same, with one more group: `min_over_time(hosts:count[30s]) < 4` every 30 s | The story held. That alert paged falsely in two tenants of eight: **U902** |
+| 3666a4a1+ | 9123 | `upgrade --seconds 120` | **Failed R10:** three spells of one alert were not resolved at the pager's receiver (below). All else held |
+
+**The failure of R10** seems to come from a story that ended too soon. Faults had held the tenant for 220 s, and its late spells were then shown in turn, each for as long as it had fired. Spells that follow each other are one incident at the receiver, which hears nothing in between.
+The record has three such incidents that ended, after 33, 31 and 20 s, and their spells add up to 34, 32 and 20 s. The fourth began 294 s into the run with spells of 70 s, so its end was due at about 364 s. The story stops once no new page has come for 35 s, which was at 348 s.
+`ALERTS` had every spell's right end. We did not see that resolution arrive, did not run it on 9bd76629, and left the story as it is. Its wait should be for the spells that are still to be shown.
 
 The four new stories are `many-tenants`, `leap`, `slow-machine` and `unseen-gaps`. The stories of recoveries [have one more step](changed-tests/stories-confirm-their-tokens.md).
 
