@@ -106,6 +106,7 @@
 - [When does a pair's series begin and end?](one-half-speaks-for-a-target.md)
 - [Who commits a list of blocks: the log, or the bucket?](one-head-in-the-bucket.md)
 - [One host, or a site of many?](one-host-or-many.md)
+- [One pool for CI, filled by measured load](one-pool-for-ci.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [A series has one writer](one-writer.md)

@@ -1,0 +1,37 @@
+# One pool for CI, filled by measured load
+
+Date: 2027-01-10. Status: current.
+
+**Problem.** CI took 26 minutes on 32 cores, and had refused several days' work. Its stages ran one after another, so each waited for its own longest test. The table of costs lacked 239 of the 716 tests of real processes,
+each of which was guessed at two minutes and started ahead of those that really are long. The tests that it had used a quarter of the cores that they reserved. [The first round of this](shorter-ci.md) had raised the reservations to stop failures on a crowded machine.
+
+## What changed
+
+No seed, load, limit or assertion did, and nothing is retried.
+
+| Change | Why this way |
+|---|---|
+| The fault runs and the package tests join the tests of real processes in one pool | Three tails become one |
+| The pool reserves as much as before, and takes up to 1.6 times its cores while the machine is calm | Lowering the reservations outright had brought failures. With this rule a crowded machine behaves as it did before, and so does one that cannot be measured |
+| Calm means under 65% of the processors, 15% of the time waiting for disks, and 75% of the memory, over two seconds | The kernel's own figure for processor pressure counts the idle-priority work as waiting, so it would never be calm. We count the time that is not `nice` |
+| Lint, the simulations, the chart and the three packages that run wholly on fake time run underneath, at idle priority | Waiting for a processor cannot fail them |
+| `make lint` fails if a test of real processes has no row in `test/pool/costs.txt` | The table went stale unnoticed |
+| The raced `TestFleets` plays each of its two settings in a process of its own | See below |
+
+We did not measure each change alone: a run takes a quarter of an hour, and needs the machine.
+
+## What went wrong
+
+- Confirmation made `TestFleets` play every scenario twice. Under the race detector that one test then ran for 24 minutes on one core, seven after everything else had ended, and we stopped it. It still plays its seed twice in one process, to compare the traces.
+- `make test-sim` stops at its first failing command, so the first run showed one of three failing seeds.
+- `short-pause` had passed only by the luck of its seed. One more log entry at each election moved its slowest page from 104.5 s to 111.5, over the limit of 110. The product was mended, and [other seeds still miss](bugs/README.md#late-data) (F522, T1526).
+- One node found its port taken. Tests claim their ports across processes, and a script that picked its own ran on the machine at about that time. We did not prove that it was the cause.
+- Times that are recorded at idle priority are several times too long. For those three packages the table has each test's processor time as its duration.
+
+## The runs
+
+All on 32 cores, with the libraries already compiled.
+
+| Commit | Machine | Seconds | Result |
+|---|---|---|---|
+| 001b0eb5 | Shared with other work at idle priority; the old table of costs | 1,610, when the raced `TestFleets` was stopped | The port; two tests that a change of behaviour had outdated; one seed of `TestSimulation`. All 48 fault runs passed |
