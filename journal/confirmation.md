@@ -42,6 +42,24 @@ A rule whose alerts stay as they are makes no more queries than before: `TestARu
 In `BenchmarkGaps` the real engine takes 0.4 ms to ask for the gaps of one series, and 3.4 ms for 1,000. The rule itself takes 0.3 and 1.6 ms.
 So those 6,200 queries a second would take about 2.5 cores in all if each read one series. That has not been run on real nodes.
 
+## An outside test
+
+A tester who had written none of this compared the default with `confirm_seconds=0`, which is the last release's speed, on three real schedulers with Prometheus's engine. There were 19 alerts and two recorders: thresholds with `for` and `keep_firing_for`, rates, a ratio, `topk`, a join, deltas, and slow and irregular series. Of eight hosts, five came and went without stale markers.
+
+| History | Seeds | Pages |
+|---|---|---|
+| Churn alone | 20 | The same starts and ends. Late without need: [U516](bugs/u516-a-final-breach-waited-for-confirmation.md) and [U517](bugs/u517-a-rule-that-joins-a-waiting-lane.md), both fixed |
+| A failover, a restart of all nodes, or a new rule in the group, every few minutes | 8 each | The same starts and ends, and no more were late than with churn alone |
+| Confirmation begins in mid-run, as when an upgrade is finalized | 8 | The same starts and ends |
+| The group's interval changes | 20 | The same starts and ends, but healthy hosts paged up to 48 s late: [U512](bugs/u512-an-edit-waits-for-confirmation.md) |
+| The group is deleted | 8 | Alerts whose end was waiting ended with the deletion. One that had ended and begun again meanwhile paged once, not twice |
+
+An alert whose own pending spell ends in a gap also holds its next spell until that is confirmed. That made sparse deltas with a `for` page an interval late in 3 of 20 seeds, and we left it.
+
+Then one host was cut off unseen for 20 to 100 s, in 12 seeds, under 27 alerts that a gap could tip. They had `time() - timestamp`, `or vector(0)`, shares of a sum, subqueries, `label_replace`, templated labels and recorded series. Those on regular raw series gave no false page, and nor did a threshold or an average of records. Records that are read later did ([U513](bugs/u513-records-of-a-filled-gap-page-later.md)), and so did an irregular series ([U514](bugs/u514-no-confirmation-for-irregular-or-slow-series.md)).
+
+The gaps of pairs and the notices for each rule were only read, and no real node was run.
+
 ## What it does not cover
 
 - A series that has never been seen, or that ended with a stale marker.

@@ -77,6 +77,11 @@ func (w confirmWait) isAt(state *rulestate.Group) bool {
 	return state != nil && w.wait != nil && state.Next == w.window
 }
 
+// hasBeenJoined reports whether a lane that waits has other rules than at its last try.
+func (w *work) hasBeenJoined(state *rulestate.Group) bool {
+	return w.confirm.isAt(state) && w.members != state.Members.Sum()
+}
+
 // waitAt returns why a lane sleeps, or nil.
 func (w confirmWait) waitAt(state *rulestate.Group) *Wait {
 	if !w.isAt(state) {

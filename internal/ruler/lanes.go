@@ -105,11 +105,15 @@ func (s *step) forgetOutdated(state *rulestate.Group) {
 	}
 	if state != nil && s.work.members != state.Members.Sum() {
 		s.work.members, s.work.withdrawn, s.work.stall, s.streak = state.Members.Sum(), 0, stall{}, streak{}
+		if s.work.confirm.wait != nil {
+			s.work.early.limitDue = 0 // A rule that has joined has had no early pass for the latest window.
+		}
 		s.work.confirm = confirmWait{}
 	}
 }
 
-// followLanes follows each step of a job. It gives a job to each side lane of the group that has none.
+// followLanes follows each step of a job. It gives a job to each side lane of the group that has none, and wakes one
+// that waits for confirmation if the step has brought it more rules.
 func (s *Scheduler) followLanes(j *job) {
 	if j.dropped || len(j.revisions) == 0 {
 		return
@@ -117,6 +121,11 @@ func (s *Scheduler) followLanes(j *job) {
 	for _, lane := range j.owner.Rules().Lanes(j.id) {
 		if !lane.IsMain() && j.owner.jobs[lane.ID] == nil {
 			s.assign(j.owner, j.id, lane.ID, j.queue.tenant, j.revisions).work = j.work.handDown()
+		}
+		// Only a job that is not under way may have its work read.
+		if other := j.owner.jobs[lane.ID]; other != nil && other.heap == &other.queue.waiting && other.work.hasBeenJoined(lane) {
+			other.queue.remove(other)
+			other.queue.enqueue(other, immediately)
 		}
 	}
 }

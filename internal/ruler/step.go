@@ -242,7 +242,7 @@ func (s *step) due(state *rulestate.Group) int64 {
 	if due, ok := s.givesWay(state); ok {
 		return due
 	}
-	if s.work.confirm.isAt(state) {
+	if s.work.confirm.isAt(state) && !s.work.hasBeenJoined(state) {
 		return s.work.confirm.retryAt
 	}
 	return max(s.work.group.Pinned, state.Next+s.wait())

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -110,6 +111,8 @@ type confirmer struct {
 	narrow model.Labels
 	gaps   map[gapLookup]gapIndex
 	latest map[latestLookup]map[string]int64
+	// breachesAreFinal asks the rule only once.
+	breachesAreFinal func() bool
 }
 
 // A gapIndex has the series with gaps that a selector reads, by their labels that reach an alert.
@@ -127,7 +130,7 @@ func (c *Confirmation) confirmer(store Store, r *Rule, last int64) *confirmer {
 		c.found = map[gapQuestion][]query.LaggingSeries{}
 	}
 	return &confirmer{
-		Confirmation: *c, store: store, rule: r, last: last,
+		Confirmation: *c, store: store, rule: r, last: last, breachesAreFinal: sync.OnceValue(r.breachesAreFinal),
 		gaps: map[gapLookup]gapIndex{}, latest: map[latestLookup]map[string]int64{},
 	}
 }
@@ -190,9 +193,13 @@ func (c *confirmer) lacking(ctx context.Context, window int64, alert model.Label
 	return wait, nil
 }
 
-// allSilent returns a young gap if none of an alert's series has had a point since. Their last values may be out of date.
-// Deltas are left out, since they have points only when something happens.
+// allSilent returns a young gap if none of an alert's series has had a point since. Their last values may be out of date,
+// unless no late point can end the breach. Deltas are left out, since they have points only when something happens.
 func (c *confirmer) allSilent(ctx context.Context, window int64, alert model.Labels) (wait *Unconfirmed, _ error) {
+	isRecorded := func(d dependence) bool { return d.recorded }
+	if !slices.ContainsFunc(c.Dependences.of(c.rule, presence), isRecorded) && c.breachesAreFinal() {
+		return nil, nil
+	}
 	all := slices.DeleteFunc(slices.Clone(c.Dependences.of(c.rule, presence)), func(d dependence) bool {
 		return d.recorded || d.throughAlerts || d.offset != 0
 	})
