@@ -26,7 +26,7 @@ A second reader, who wrote none of them, read every change to a test, simulation
 
 | Tests | Change | Verdict |
 |---|---|---|
-| `TestARefusalIsKeptBackWhileTooManySendersAreDueBack`, `TestARefusalIsNotKeptBackFromASenderThatHasWaitedInTheKernel` | A refusal is kept back for 1.5 s, and not 4 | Agreed, with a doubt. Both are still exact, and a refusal is now meant to come within 2 s. But the 4 s were the fix of [C4](../bugs/c4-senders-that-ignore-retry-after.md). A sender that ignores `Retry-After` now returns nearly three times as often, and C4's case was not run again for this reading |
+| `TestARefusalIsKeptBackWhileTooManySendersAreDueBack`, `TestARefusalIsNotKeptBackFromASenderThatHasWaitedInTheKernel` | A refusal is kept back for 1.5 s, and not 4 | Agreed, with a doubt. Both are still exact, and a refusal is now meant to come within 2 s. But the 4 s were the fix of [C4](../bugs/c4-senders-that-ignore-retry-after.md). A sender that ignores `Retry-After` now returns nearly three times as often, and C4's case was not run again for this reading. The 4 s and both tests have since been put back |
 | `TestNoRequestWaitsForAConnectionUntilAllAreBusy`, `TestARequestWaitsForItsTurnIfThoseUnderWayAreBounded`, and the benchmark's balancer | Each node has a share of the connections and a weight, and the nodes' probes wait in the writes' queue | Agreed, as a truer stand-in for a load balancer. But it is an easier workload when a node is slow, so compare two builds only under one `tidemark-lab`. `lab/verify` has a client for each node, so its workload is the same |
 
 ## The fault runs' move into `test/pool`

@@ -7,4 +7,8 @@ They now run `tidemark token confirm` after the recovery, as step 6 of the manua
 
 `TestFailuresThatNothingSeesStartAndEndNoAlert` is stricter: each change of leader now also moves the groups that read recorded series. That showed [U901](../bugs/u901-a-new-leader-paged-for-the-records-of-a-gap.md).
 
-Second reader: not yet.
+## The second reader's verdict
+
+Agreed for the seven stories. Each gains one step of the manual, which must succeed, and no claim has changed. A confirmation of all tokens cannot hide a lost revocation: that token would then read, and fail the demand of 401.
+
+Agreed for the oracle. It makes the same draws and the same comparison, with one more fault.
