@@ -79,3 +79,16 @@ It found nothing wrong in 4.4 million comparisons of points and 818 of pages. Of
 - Two writers of one series, Datadog, power cuts, S3, and any cluster of over five nodes.
 - The stories that the tables do not name. `recover-five` was changed and not run.
 - Most runs came before the day's last fixes.
+
+## After the last fixes
+
+One of the authors then ran `tidemark-lab verify --speed 5` six times on 38605726, side by side on an otherwise idle machine. Each kept all six promises.
+
+| Seed | Flags |
+|---|---|
+| 770101 | `--duration 90s` |
+| 770102 | `--duration 90s --nodes 5` |
+| 770103 | `--duration 90s --pairs --varied` |
+| 770104 | `--duration 90s --bucket --delete --block-duration 2s` |
+| 770105 | `--duration 90s --items` |
+| 770106 | `--scenario upgrade --bucket --delete --block-duration 2s`, from 9bd76629 |
