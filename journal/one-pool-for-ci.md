@@ -36,5 +36,6 @@ All on 32 cores, with the libraries already compiled.
 |---|---|---|---|
 | 001b0eb5 | Shared with other work at idle priority; the old table of costs | 1,610, when the raced `TestFleets` was stopped | The port; two tests that a change of behaviour had outdated; one seed of `TestSimulation`. All 48 fault runs passed |
 | 38605726 | To itself, in a fresh clone | 870 | Passed. Building took 32 s, `make test` 29, the pool 807, and the work underneath it 760 |
+| fdb72cec | The same | 867 | Passed |
 
 The pool used 20,000 processor seconds and the work underneath 6,700, which is 840 s of all 32 cores. So only cheaper tests can shorten it much further.
