@@ -8,6 +8,8 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +17,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +49,8 @@ type Config struct {
 	Partitions, Replicas int
 	Alertmanagers        []string
 	ExternalURL          string
+	// Certificate, unless empty, is a PEM file with a self-signed certificate and its key, with which the nodes serve TLS.
+	Certificate string
 	// Args gives further flags for node i.
 	Args func(i int) []string
 	// Env is added to each node's environment.
@@ -69,6 +74,7 @@ type Cluster struct {
 	// needsInit says that Start must found the cluster.
 	needsInit bool
 	output    sync.Mutex
+	http      *http.Client
 }
 
 // Start starts the nodes and returns once all are ready and cluster.json is written.
@@ -120,7 +126,12 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg}
+	c := &Cluster{cfg: cfg, http: http.DefaultClient}
+	if cfg.Certificate != "" {
+		if err := c.trustCertificate(); err != nil {
+			return nil, err
+		}
+	}
 	var before Cluster
 	if data, err := os.ReadFile(c.file()); err == nil {
 		_ = json.Unmarshal(data, &before) // Without it the nodes get new peer addresses.
@@ -144,7 +155,7 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	c.needsInit = expect == nil && cfg.Nodes > 1 && c.isNew()
 	for i, n := range c.Nodes {
 		n.Command = c.command(i, expect...)
-		if err := cmp.Or(awaitFree(strings.TrimPrefix(n.URL, "http://")), awaitFree(n.Peer)); err != nil {
+		if err := cmp.Or(awaitFree(n.address()), awaitFree(n.Peer)); err != nil {
 			return nil, fmt.Errorf("%s: %w; stop what listens there, which may be an earlier start of this cluster", n.Name, err)
 		}
 	}
@@ -184,17 +195,37 @@ func (c *Cluster) newNode() *Node {
 	n.Data = filepath.Join(c.cfg.Dir, n.Name)
 	c.Nodes = append(c.Nodes, n)
 	n.Peer = c.freeAddress()
-	n.URL = "http://" + loopback(c.cfg.Port+i)
+	address := loopback(c.cfg.Port + i)
 	if c.cfg.Port == 0 {
-		n.URL = "http://" + c.freeAddress()
+		address = c.freeAddress()
+	}
+	if n.URL = "http://" + address; c.cfg.Certificate != "" {
+		n.URL = "https://" + address
 	}
 	return n
+}
+
+// address is the node's URL without its scheme.
+func (n *Node) address() string {
+	_, address, _ := strings.Cut(n.URL, "://")
+	return address
+}
+
+// trustCertificate has the nodes serve Config.Certificate, and whoever calls them trust it.
+func (c *Cluster) trustCertificate() error {
+	file := c.cfg.Certificate
+	text, err := os.ReadFile(file)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(text)
+	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+	c.cfg.Env = slices.Concat(c.cfg.Env, []string{"TIDEMARK_TLS_CERT=" + file, "TIDEMARK_TLS_KEY=" + file, "SSL_CERT_FILE=" + file})
+	return err
 }
 
 func (c *Cluster) command(i int, more ...string) []string {
 	n := c.Nodes[i]
 	argv := append([]string{
-		c.cfg.Binary, "serve", "--data", n.Data, "--listen", strings.TrimPrefix(n.URL, "http://"),
+		c.cfg.Binary, "serve", "--data", n.Data, "--listen", n.address(),
 		"--peer-listen", n.Peer, "--join", strings.Join(c.seeds, ","),
 	}, more...)
 	if c.cfg.Partitions != 0 {
@@ -234,7 +265,7 @@ func (c *Cluster) freeAddress() string {
 		_, port, _ := net.SplitHostPort(address)
 		number, _ := strconv.Atoi(port)
 		planned := c.cfg.Port <= number && number < c.cfg.Port+2*c.cfg.Nodes
-		if !planned && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Peer == address || n.URL == "http://"+address }) {
+		if !planned && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Peer == address || n.address() == address }) {
 			return address
 		}
 	}

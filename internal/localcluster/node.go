@@ -225,7 +225,7 @@ func (n *Node) askReady(ctx context.Context) (id string, err error) {
 		return "", err
 	}
 	req.Close = true
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := n.cluster.http.Do(req)
 	if err != nil {
 		return "", err
 	}

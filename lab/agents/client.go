@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -34,6 +35,10 @@ type ClientConfig struct {
 	Front string
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
+	// TLS, unless nil, says which certificates to trust.
+	TLS *tls.Config
+	// GRPC has the nodes' addresses for that Format, beside URLs.
+	GRPC []string
 	// Transport replaces the network. A request then counts as Sent once it reports WroteHeaders.
 	Transport http.RoundTripper
 }
@@ -46,12 +51,15 @@ type Client struct {
 	outage   atomic.Bool
 	encoders sync.Pool
 	pool     *pool
+	grpc     *grpcTransport
+	tokens   sync.Map // by *fleet.Tenant
 }
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
 	return &Client{
-		cfg: cfg, balancer: newBalancer(len(cfg.URLs), cmp.Or(cfg.Connections, mostConnections())), pool: &pool{idle: map[string][]*conn{}},
+		cfg: cfg, balancer: newBalancer(len(cfg.URLs), cmp.Or(cfg.Connections, mostConnections())),
+		pool: &pool{trust: cfg.TLS, idle: map[string][]*conn{}}, grpc: newGRPCTransport(cfg.TLS),
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
 }
@@ -60,7 +68,13 @@ func NewClient(cfg ClientConfig) *Client {
 func (c *Client) Queued() int64 { return c.balancer.queued.Load() }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.pool.close() }
+func (c *Client) Close() {
+	c.pool.close()
+	c.grpc.close()
+}
+
+// SetToken has a tenant's senders use a token of their own.
+func (c *Client) SetToken(t *fleet.Tenant, token string) { c.tokens.Store(t, token) }
 
 // Expand replaces {tenant} in a URL with the tenant's ID, and {n} with its number.
 func Expand(url string, t *fleet.Tenant) string {
@@ -92,7 +106,7 @@ func (c *Client) SetOutage(down bool) { c.outage.Store(down) }
 // Watch is the balancer's health check. It asks each node's URL every second until ctx ends, and the balancer avoids the
 // nodes that did not answer 200 within a second. It follows the weights of the nodes that give one.
 func (c *Client) Watch(ctx context.Context, readyURLs []string) {
-	probe := &http.Client{Timeout: time.Second, Transport: new(http.Transport)}
+	probe := &http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: c.cfg.TLS}}
 	defer probe.CloseIdleConnections()
 	get := func(url string) (body string, ok bool) {
 		resp, err := probe.Get(url)
@@ -219,10 +233,17 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 	if r.Backfill {
 		req.Header.Set("X-Tidemark-Backfill", "true")
 	}
-	if c.cfg.Token != "" {
+	if token, own := c.tokens.Load(r.Tenant); own {
+		req.Header.Set("Authorization", "Bearer "+token.(string))
+	} else if c.cfg.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
-	if c.cfg.Transport == nil {
+	transport := c.cfg.Transport
+	if r.Path == protocols[GRPC].path {
+		transport, req.URL.Host = c.grpc, c.cfg.GRPC[reply.Node]
+		req.Header.Del("Content-Encoding")
+	}
+	if transport == nil {
 		return c.pool.exchange(req, reply)
 	}
 	var sent atomic.Pointer[time.Time]
@@ -231,7 +252,7 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 		sent.Store(&now)
 		r.open.noteSent(now)
 	}}
-	resp, err := c.cfg.Transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	resp, err := transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	if at := sent.Load(); at != nil {
 		reply.Sent = *at
 	}

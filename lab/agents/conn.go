@@ -29,7 +29,7 @@ type conn struct {
 	idleSince time.Time
 }
 
-func dial(ctx context.Context, to *url.URL) (*conn, error) {
+func dial(ctx context.Context, to *url.URL, trust *tls.Config) (*conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout}
 	socket, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
 	if err != nil {
@@ -37,7 +37,9 @@ func dial(ctx context.Context, to *url.URL) (*conn, error) {
 	}
 	c := &conn{Conn: socket, tcp: socket.(*net.TCPConn)}
 	if to.Scheme == "https" {
-		c.Conn = tls.Client(socket, &tls.Config{ServerName: to.Hostname()})
+		secure := cmp.Or(trust.Clone(), new(tls.Config))
+		secure.ServerName = to.Hostname()
+		c.Conn = tls.Client(socket, secure)
 	}
 	c.answers = bufio.NewReaderSize(c.Conn, 1024)
 	return c, nil

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
 	resource "go.opentelemetry.io/proto/slim/otlp/resource/v1"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/lab/fleet"
@@ -32,6 +34,10 @@ const (
 	remoteWrite1 = "remote-write-1"
 	// LineProtocol is the exception. It has no stale markers, and "up" arrives as "up_value".
 	LineProtocol Format = "influx"
+	// GRPC is OTLP over gRPC. It needs ClientConfig.GRPC.
+	GRPC Format = "otlp-grpc"
+	// Datadog is what Datadog's Agent sends. It needs a fleet with WholeSeconds.
+	Datadog Format = "datadog"
 )
 
 // protocols has every Format but remote write 1. Each is compressed as its usual sender does.
@@ -50,6 +56,11 @@ var protocols = map[Format]struct {
 		"/v1/metrics", "application/json", true, func(p []point) ([]byte, error) { return protojson.Marshal(otlpOf(p)) },
 	},
 	LineProtocol: {"/api/v2/write", "text/plain", true, encodeLines},
+	GRPC: {
+		"/opentelemetry.proto.collector.metrics.v1.MetricsService/Export", "application/grpc", true,
+		func(p []point) ([]byte, error) { return proto.Marshal(otlpOf(p)) },
+	},
+	Datadog: {"/datadog/api/v2/series", "application/x-protobuf", true, encodeDatadog},
 }
 
 // Set implements pflag.Value, as String and Type do.
@@ -85,8 +96,12 @@ func (f Format) request(points []point) Request {
 	w, _ := gzip.NewWriterLevel(&packed, gzip.StatelessCompression)
 	_, _ = w.Write(plain)
 	_ = w.Close()
-	r.Body = packed.Bytes()
-	r.Header.Set("Content-Encoding", "gzip")
+	if r.Body = packed.Bytes(); f == GRPC {
+		r.Body = grpcMessage(r.Body)
+		r.Header.Set("Grpc-Encoding", "gzip")
+	} else {
+		r.Header.Set("Content-Encoding", "gzip")
+	}
 	return r
 }
 
@@ -178,4 +193,26 @@ func encodeLines(points []point) ([]byte, error) {
 		}
 	}
 	return lines.Bytes(), lines.Err()
+}
+
+// encodeDatadog makes each point a gauge of a MetricPayload.
+func encodeDatadog(points []point) (payload []byte, _ error) {
+	const seriesField, metricField, tagField, pointField, valueField, secondsField = 1, 2, 3, 4, 1, 2
+	add := func(to []byte, field protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(to, field, protowire.BytesType), value)
+	}
+	for _, run := range byScrape(points) {
+		shared := run[0].scrape.Labels()
+		for _, p := range run {
+			own := p.slot.Labels()
+			series := add(nil, metricField, []byte(own[0].Value))
+			for _, l := range slices.Concat(shared, own[1:]) {
+				series = add(series, tagField, []byte(l.Name+":"+l.Value))
+			}
+			measured := protowire.AppendFixed64(protowire.AppendTag(nil, valueField, protowire.Fixed64Type), math.Float64bits(p.scrape.Value(p.slot)))
+			measured = protowire.AppendVarint(protowire.AppendTag(measured, secondsField, protowire.VarintType), uint64(p.scrape.T/1000))
+			payload = add(payload, seriesField, add(series, pointField, measured))
+		}
+	}
+	return payload, nil
 }

@@ -1,6 +1,7 @@
 package agents
 
 import (
+	"crypto/tls"
 	"math"
 	"net/http"
 	"sync"
@@ -16,6 +17,8 @@ const idleTimeout = time.Minute
 // An http.Transport can't do that. With a bound for each node, it queues requests behind a slow one.
 // With none, it opens connections that it then has no use for, and runs out of ports.
 type pool struct {
+	trust *tls.Config
+
 	mu   sync.Mutex
 	idle map[string][]*conn // by address, the longest idle first
 }
@@ -35,7 +38,7 @@ func (p *pool) exchange(r *http.Request, reply *Reply) (err error) {
 		c = p.take(r.URL.Host)
 	}
 	if c == nil {
-		c, err = dial(r.Context(), r.URL)
+		c, err = dial(r.Context(), r.URL, p.trust)
 		if err != nil {
 			return err
 		}

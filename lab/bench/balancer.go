@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -15,8 +16,9 @@ type frontDoor struct {
 	proxy httputil.ReverseProxy
 }
 
-func newFrontDoor() *frontDoor {
+func newFrontDoor(trust *tls.Config) *frontDoor {
 	return &frontDoor{proxy: httputil.ReverseProxy{
+		Transport:    &http.Transport{TLSClientConfig: trust},
 		Rewrite:      func(*httputil.ProxyRequest) {},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 	}}

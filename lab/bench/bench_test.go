@@ -64,7 +64,7 @@ func TestAZoneIsLostInASurgeAndEveryNodeRestarted(t *testing.T) {
 }
 
 func TestEveryFormatGivesTheSameAnswers(t *testing.T) {
-	for _, flags := range []string{"remote-write-2 --irregular", "otlp --irregular", "otlp-json", "influx"} {
+	for _, flags := range []string{"remote-write-2 --irregular", "otlp --irregular", "otlp-json", "influx", "otlp-grpc --tls --tokens", "datadog --interval 1s --tls"} {
 		r, err := execute(t, "--nodes 1 --replicas 1 --partitions 8 --fill 5s --range 8s --interval 500ms --rules 0"+
 			" --format "+flags+" --binary "+clustertest.Binary(t)+" --data "+t.TempDir())
 		require.NoError(t, err, flags, r.Problems)

@@ -61,6 +61,7 @@ type options struct {
 	zones                int
 	probes               bool
 	serveArgs            []string
+	security
 
 	// Or a system that is running.
 	urls, writeURLs, queryURLs []string
@@ -135,7 +136,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.noCache, "no-cache", false, "have every step of every panel computed, by sending Cache-Control: no-store")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
 	agents.FleetFlags(f, &o.fleet, &o.relayed)
-	f.Var(&o.format, "format", "what agents send after the fill: remote-write-1 (the default), remote-write-2, otlp, otlp-json or influx")
+	f.Var(&o.format, "format", "what agents send after the fill: remote-write-1 (the default), remote-write-2, otlp, otlp-json, otlp-grpc, influx or datadog")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")
 	f.DurationVar(&o.fill, "fill", time.Hour, "history to load first")
 	f.DurationVar(&o.history, "history", 0, "first live through this much time on a fast clock, with a bucket, and measure long queries (needs TAGS=faults)")
@@ -166,6 +167,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.partitions, "partitions", 512, "their partitions")
 	f.IntVar(&o.replicas, "replicas", 3, "copies of each point")
 	f.StringArrayVar(&o.serveArgs, "serve-arg", nil, "one more argument for each of them")
+	o.security.flags(f)
 
 	f.StringSliceVar(&o.urls, "url", nil, "measure these running Tidemark nodes, which must not hold the fleet yet")
 	f.StringSliceVar(&o.writeURLs, "write-url", nil, "or another system's remote write URLs; {tenant} and {n} become a tenant's ID and number")
@@ -231,7 +233,7 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	case o.fleet.Interval < time.Millisecond || o.span < time.Second || o.duration <= 0 || o.fillers < 1:
 		return errors.New("--interval, --range, --duration and --fill-requests must be positive")
 	}
-	return nil
+	return o.completeSecurity()
 }
 
 // running reports whether the system was started by somebody else.

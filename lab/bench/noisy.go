@@ -178,7 +178,7 @@ func (a *scenarioRun) widen(f *fleet.Fleet) error {
 // before they are done, they leave with their backlog. It then audits what was acknowledged.
 func (a *scenarioRun) pour(sending context.Context, f *fleet.Fleet, senders agents.Config) {
 	origin := time.Now().UnixMilli()
-	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Front: a.front, Token: a.token, Connections: 12_000})
+	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Front: a.front, Token: a.token, Connections: 12_000, TLS: a.trust})
 	defer client.Close()
 	senders.Fleet = f
 	senders.Client = client

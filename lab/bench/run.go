@@ -68,7 +68,7 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	if o.probes {
 		r.front = listener.Addr().String()
 	}
-	door, routes := newFrontDoor(), http.NewServeMux()
+	door, routes := newFrontDoor(o.trust), http.NewServeMux()
 	routes.Handle("/", r.pager)
 	routes.Handle("/-/ready", door)
 	receiver := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
@@ -82,7 +82,7 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer func() { r.servers.stop(log, err == nil && rep.failure() == nil) }()
 	r.system = newSystem(o, r.servers.urls())
 	defer r.system.http.CloseIdleConnections()
-	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Front: r.front, Token: o.token, Connections: o.writers})
+	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Front: r.front, Token: o.token, Connections: o.writers, TLS: o.trust, GRPC: r.servers.grpc})
 	defer r.client.Close()
 	ready := r.servers.readyURLs()
 	r.system.wants = r.client.Wants
@@ -121,6 +121,9 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 		}
 	}
 	if err := r.createTenants(ctx, receiverURL); err != nil {
+		return err
+	}
+	if err := r.issueTokens(ctx); err != nil {
 		return err
 	}
 	r.meet(ctx, "created")
@@ -170,6 +173,9 @@ func (r *run) createTenants(ctx context.Context, receiverURL string) error {
 		own := settings{"alertmanager_urls": []string{receiverURL}}
 		if limit := len(t.Hosts) * fleet.SeriesPerHost * 3 / 2; limit > defaultMaxSeries {
 			own["max_series"] = limit
+		}
+		if r.format == agents.Datadog {
+			own["datadog_normalize_names"] = false // The fleet's labels have capitals.
 		}
 		return r.system.configure(ctx, t.ID, own)
 	})

@@ -21,6 +21,7 @@ type servers struct {
 	options
 	cluster *localcluster.Cluster // nil for a system that was running
 	dir     string
+	grpc    []string // the nodes' addresses, with that format
 	// started is a copy of the cluster's nodes, for the meter to read while one is added.
 	started atomic.Pointer[[]*localcluster.Node]
 }
@@ -50,7 +51,7 @@ func startServers(ctx context.Context, o options, frontDoor string) (s *servers,
 			return nil, err
 		}
 	}
-	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
+	s.cluster, err = s.startCluster(ctx, localcluster.Config{
 		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Zones: o.zones, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
 		Args: func(int) []string { return args }, Env: env,
 	})

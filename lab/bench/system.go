@@ -43,7 +43,7 @@ type system struct {
 func newSystem(o options, nodeURLs []string) *system {
 	s := &system{
 		writeURLs: o.writeURLs, queryURLs: o.queryURLs, token: o.token, noCache: o.noCache,
-		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}},
+		http: &http.Client{Transport: &http.Transport{TLSClientConfig: o.trust, MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}},
 	}
 	if len(nodeURLs) > 0 {
 		s.tidemark = true

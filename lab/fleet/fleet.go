@@ -33,6 +33,8 @@ type Config struct {
 	Lifetime time.Duration
 	// Irregular gives the fleet the untidiness of a real one, as irregular.go describes. The default Lifetime is then 1 h.
 	Irregular bool
+	// WholeSeconds puts the scrapes of a regular fleet on whole seconds, if its Interval has such.
+	WholeSeconds bool
 
 	// A tenant's ID is Prefix ("team" by default) and its number. Numbers start at FirstNumber.
 	Prefix      string

@@ -60,6 +60,9 @@ func newHost(cfg Config, t *Tenant, s *Service, index int, rng *rand.Rand) *Host
 	if rng.IntN(3) > 0 { // the others align their timestamps, as Prometheus does
 		h.jitter = min(2+rng.Int64N(40), h.Interval)
 	}
+	if cfg.WholeSeconds {
+		h.phase, h.jitter = h.phase-h.phase%1000, 1
+	}
 	if cfg.Irregular {
 		h.drawQuirks(cfg, rng)
 	}
