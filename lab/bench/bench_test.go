@@ -169,6 +169,7 @@ func TestBadFlagsAreExplained(t *testing.T) {
 		"--part 1/2":                       "give --url",
 		"--mix galaxy=1":                   "--mix takes",
 		"--write-url http://a/write":       "go together",
+		"--rule-mix few":                   "the mixes are",
 		"--fill 10s":                       "longer --fill",
 	} {
 		_, err := execute(t, args)

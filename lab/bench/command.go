@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
+	"github.com/harborlight/tidemark/lab/pager"
 	"github.com/harborlight/tidemark/lab/panel"
 )
 
@@ -32,6 +33,7 @@ type options struct {
 	relayed    float64
 	format     agents.Format
 	rules      int
+	ruleMix    pager.Mix
 	incidents  int
 	qps        float64
 	mix        map[string]int
@@ -128,6 +130,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&o.scale, "scale", 1, "fraction or multiple of the stand-in's hosts, tenants and rules")
 	f.IntVar(&o.fleet.Tenants, "tenants", 0, "number of tenants (default 1,000 times --scale)")
 	f.IntVar(&o.rules, "rules", 0, "number of alert rules (default 15,000 times --scale)")
+	f.Var(&o.ruleMix, "rule-mix", "thresholds (the default), or real, which adds Kubernetes-style joins, burn rates and recording rules")
 	f.IntVar(&o.incidents, "incidents", 20, "how many hosts die during the run, and how many breach")
 	f.Float64Var(&o.qps, "qps", 50, "dashboard queries a second")
 	f.StringToIntVar(&o.mix, "mix", map[string]int{"host": 600, "service": 295, "tenant": 100, "largest": 5},

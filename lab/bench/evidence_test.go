@@ -36,7 +36,7 @@ func TestEvidenceIsOnDiskBeforeTheRunEnds(t *testing.T) {
 	dir := t.TempDir()
 	bubble.Test(t, func(t *testing.T) {
 		f := fleet.New(fleet.Config{Hosts: 30})
-		k := &evidenceKeeper{pager: pager.New(f, 60), attempts: &attemptLog{}, system: newSystem(options{}, []string{"http://a"}), dir: dir, log: io.Discard}
+		k := &evidenceKeeper{pager: pager.New(f, 60, pager.Thresholds), attempts: &attemptLog{}, system: newSystem(options{}, []string{"http://a"}), dir: dir, log: io.Discard}
 		k.system.http.Transport = slowNode{}
 		k.agents = agents.New(agents.Config{
 			Fleet: f, Styles: []agents.Style{agents.VMAgent()}, Observe: k.attempts.note,

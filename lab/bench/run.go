@@ -52,7 +52,7 @@ type run struct {
 func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err error) {
 	share := o.takeShare(fleet.New(o.fleet))
 	r := &run{options: o, log: log, fleet: share}
-	r.panels, r.pager = panel.NewGenerator(r.fleet), pager.New(r.fleet, o.rules)
+	r.panels, r.pager = panel.NewGenerator(r.fleet), pager.New(r.fleet, o.rules, o.ruleMix)
 	r.deck, err = deck(o.mix)
 	if err != nil {
 		return nil, err
@@ -365,4 +365,5 @@ func (r *run) conclude(ctx context.Context) {
 	for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
 		r.audit(ctx, r.fleet.Tenants[i], r.expectation(r.fleet.Tenants[i]))
 	}
+	r.auditRecords(ctx)
 }

@@ -76,17 +76,19 @@ type MissedPage struct {
 }
 
 // New writes n rules for the fleet.
-func New(f *fleet.Fleet, n int) *Pager {
+func New(f *fleet.Fleet, n int, mix Mix) *Pager {
 	p := &Pager{
 		gap: max(3*f.Config.Interval, 45*time.Second), rng: rand.New(rand.NewPCG(f.Config.Seed, 2)),
 		rules: map[string]*rule{}, stricken: map[*fleet.Service]bool{}, wrong: map[string]bool{},
 		due: map[*rule]time.Time{}, paged: map[*rule]time.Time{}, windows: map[*rule]map[int64]time.Time{},
 		falseEnds: map[*rule]map[int64]time.Time{}, alarm: make(chan struct{}, 1),
 	}
-	p.Groups = writeRules(f, n, p.gap, p.rng)
+	p.Groups = writeRules(f, n, mix, p.gap, p.rng)
 	for _, g := range p.Groups {
 		for _, r := range g.rules {
-			p.rules[r.name] = r
+			if r.record == nil {
+				p.rules[r.name] = r
+			}
 			if r.cause == always {
 				p.windows[r] = map[int64]time.Time{}
 			}

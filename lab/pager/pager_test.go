@@ -28,12 +28,12 @@ func send(t *testing.T, p *Pager, a alert) {
 
 // judge evaluates every rule with Prometheus's engine, on the points from before dataEnd.
 func judge(t *testing.T, dataEnd time.Time, windows ...time.Duration) Verdict {
-	return judgeFleet(t, false, dataEnd, windows...)
+	return judgeFleet(t, Thresholds, false, dataEnd, windows...)
 }
 
-func judgeFleet(t *testing.T, irregular bool, dataEnd time.Time, windows ...time.Duration) Verdict {
+func judgeFleet(t *testing.T, mix Mix, irregular bool, dataEnd time.Time, windows ...time.Duration) Verdict {
 	f := fleet.New(fleet.Config{Tenants: 4, Hosts: 80, Lifetime: 2 * time.Minute, TenantLabel: true, Irregular: irregular})
-	p := New(f, 150)
+	p := New(f, 150, mix)
 	for range 2 {
 		p.Kill(noon.Add(20 * time.Second))
 		p.Breach(noon.Add(20 * time.Second))
@@ -42,11 +42,9 @@ func judgeFleet(t *testing.T, irregular bool, dataEnd time.Time, windows ...time
 	app := store.Appender(t.Context())
 	for _, h := range f.Hosts {
 		for s := range h.Scrapes(noon.Add(-2*time.Minute).UnixMilli(), dataEnd.UnixMilli()) {
-			for _, metric := range []string{"up", fleet.BreachMetric, "http_requests_total"} {
-				for _, slot := range fleet.Slots(metric) {
-					_, err := app.Append(0, s.Series(slot), s.T, s.Value(slot))
-					require.NoError(t, err)
-				}
+			for slot := range fleet.Slot(fleet.SeriesPerHost) {
+				_, err := app.Append(0, s.Series(slot), s.T, s.Value(slot))
+				require.NoError(t, err)
 			}
 		}
 	}
@@ -69,9 +67,11 @@ func judgeFleet(t *testing.T, irregular bool, dataEnd time.Time, windows ...time
 
 func TestRulesFireForIncidentsAlone(t *testing.T) {
 	for _, irregular := range []bool{false, true} {
-		v := judgeFleet(t, irregular, noon.Add(time.Hour/20), 0, Interval, 2*Interval, 3*Interval)
-		require.Greater(t, v.Expected, 4)
-		require.Equal(t, Verdict{Expected: v.Expected, Pages: v.Pages}, v)
+		for _, mix := range []Mix{Thresholds, Real} {
+			v := judgeFleet(t, mix, irregular, noon.Add(time.Hour/20), 0, Interval, 2*Interval, 3*Interval)
+			require.Greater(t, v.Expected, 4)
+			require.Equal(t, Verdict{Expected: v.Expected, Pages: v.Pages}, v)
+		}
 	}
 }
 
@@ -86,7 +86,7 @@ func TestSkippedWindowsAndMissedPagesAreCounted(t *testing.T) {
 }
 
 func TestFalseResolution(t *testing.T) {
-	p := New(fleet.New(fleet.Config{Hosts: 80}), 100)
+	p := New(fleet.New(fleet.Config{Hosts: 80}), 100, Thresholds)
 	p.Breach(time.Now())
 	for r, due := range p.due {
 		send(t, p, alert{Labels: map[string]string{"alertname": r.name}, StartsAt: due, EndsAt: time.Now().Add(time.Hour)})
@@ -99,7 +99,7 @@ func TestFalseResolution(t *testing.T) {
 
 // An outage sets a false alert off, and the host then really dies. The alert goes on firing, so nothing was missed.
 func TestAnAlertThatBeganTooSoonIsNotAlsoMissed(t *testing.T) {
-	p := New(fleet.New(fleet.Config{Hosts: 80}), 100)
+	p := New(fleet.New(fleet.Config{Hosts: 80}), 100, Thresholds)
 	p.Kill(time.Now().Add(-2 * time.Minute))
 	require.NotEmpty(t, p.due)
 	for r, due := range p.due {
@@ -110,7 +110,7 @@ func TestAnAlertThatBeganTooSoonIsNotAlsoMissed(t *testing.T) {
 }
 
 func TestAFalsePageThatHasEndedExcusesNoMissedOne(t *testing.T) {
-	p := New(fleet.New(fleet.Config{Hosts: 80}), 100)
+	p := New(fleet.New(fleet.Config{Hosts: 80}), 100, Thresholds)
 	p.Kill(time.Now().Add(-2 * time.Minute))
 	for r, due := range p.due {
 		for _, end := range []time.Time{time.Now().Add(time.Hour), due.Add(-Interval)} {

@@ -38,6 +38,9 @@ type rule struct {
 	cause      cause
 	hosts      []*fleet.Host
 	fleeting   bool // it rightly resolves while its cause lasts
+	// A recording rule has its name in common with others, and its number in a label.
+	record *Record
+	number int
 }
 
 // A Group is a Prometheus rule group of one tenant.
@@ -52,6 +55,10 @@ func (g Group) YAML() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "name: %s\ninterval: %s\nrules:\n", g.Name, Interval)
 	for _, r := range g.rules {
+		if r.record != nil {
+			fmt.Fprintf(&b, "- record: %s\n  expr: '%s'\n  labels:\n    rule: '%d'\n", r.name, r.expr, r.number)
+			continue
+		}
 		fmt.Fprintf(&b, "- alert: %s\n  expr: '%s'\n  labels:\n", r.name, r.expr)
 		if r.cause == always {
 			b.WriteString("    window: '{{ $value | printf \"%.3f\" }}'\n")
@@ -71,22 +78,18 @@ func Weight(f *fleet.Fleet) (weight float64) {
 }
 
 // writeRules shares n rules among the tenants by their weights.
-func writeRules(f *fleet.Fleet, n int, gap time.Duration, rng *rand.Rand) (groups []Group) {
+func writeRules(f *fleet.Fleet, n int, mix Mix, gap time.Duration, rng *rand.Rand) (groups []Group) {
 	weight := Weight(f)
 	written := 0
 	for _, t := range f.Tenants {
 		own := math.Sqrt(float64(len(t.Hosts)))
 		share := min(n-written, int(math.Round(float64(n-written)*own/weight)))
 		weight -= own
-		for i := range share {
-			if i%groupSize == 0 {
-				groups = append(groups, Group{Tenant: t, Name: fmt.Sprintf("%s-group-%d", t.ID, i/groupSize)})
-			}
-			r := newRule(t.Hosts[rng.IntN(len(t.Hosts))], gap, rng)
-			r.name += fmt.Sprint(written)
-			g := &groups[len(groups)-1]
-			g.rules = append(g.rules, r)
-			written++
+		for i := 0; i < share; i += groupSize {
+			w := groupWriter{tenant: t, gap: gap, rng: rng, first: written}
+			rules := w.write(mix, min(groupSize, share-i))
+			groups = append(groups, Group{Tenant: t, Name: fmt.Sprintf("%s-group-%d", t.ID, i/groupSize), rules: rules})
+			written += len(rules)
 		}
 	}
 	for _, i := range rng.Perm(len(groups))[:min(canaries, len(groups))] {
