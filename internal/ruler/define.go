@@ -19,7 +19,7 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	op := rulestate.Define{
 		Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.beganAt(),
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(), Names: g.Names(),
-		Members: members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
+		Members: members.Sum(), FormerGaps: true,
 	}
 	if state != nil {
 		op.Expect, op.PagesEnd = state.Next, s.pagesEnd(op.At)

@@ -16,15 +16,12 @@ import (
 func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) error {
 	window := state.Next
 	for _, source := range s.notKnownReady(state, window) {
-		if p, ok := s.localProgress(source.Owner, source.Created); ok && !s.mayLackGaps(p) {
+		if p, ok := s.localProgress(source.Owner, source.Created); ok {
 			s.tenantGroups.entries[p.ID].noteProgress(p)
 		}
 	}
 	if sources := s.notKnownReady(state, window); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
-			if s.mayLackGaps(p) {
-				return catalogBehind()
-			}
 			s.tenantGroups.entries[id].noteProgress(p)
 			s.stalled = s.stalled || p.Leader.Stalled
 		}

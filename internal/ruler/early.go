@@ -104,7 +104,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		DroppedGaps: s.droppedGaps(state, s.work.group), Holes: s.holes(), Seams: s.seams(), Paces: s.tenantGroups.paces(),
+		Holes: s.holes(), Seams: s.seams(), Paces: s.tenantGroups.paces(),
 		Beginnings: s.beginnings(state, true), Confirmation: s.confirmation(), InputsWritten: s.work.confirm.inputsWrittenAt(state),
 		ForNotice: isNoticeNear(&s.outlook, s.work.group.Interval),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
@@ -180,7 +180,7 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
 	}
-	return matrix, answer.Lagging, s.checkLayout()
+	return matrix, answer.Lagging, nil
 }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {

@@ -233,6 +233,14 @@ func TestFinalizingAnUpgradeInAGapPagesNobody(t *testing.T) {
 }
 
 const (
+	eachRecorder = `{record: each, expr: 'max by (host) (load)'}`
+	highTotal    = `{alert: High, expr: sum(each) > 5}`
+	// holeRecorders record costly as holed, and load as whole. falseAlert fires only for a hole in holed.
+	wholeRecorder = `{record: whole, expr: load}`
+	holedRecorder = `{record: holed, expr: costly}`
+	holeRecorders = wholeRecorder + ", " + holedRecorder
+	falseAlert    = `{alert: False, expr: 'count_over_time(holed[2h]) < count_over_time(whole[2h]) - 2'}`
+
 	recorderOfY     = `{record: each, expr: 'load{host="y"} > 0'}`
 	recorderOfNone  = `{record: each, expr: load > 5}`
 	recorderOfOther = `{record: each, expr: other}`
@@ -241,6 +249,14 @@ const (
 	missingY       = `{alert: False, expr: 'count(load{host="y"} > 0) unless count(each{host="y"})', for: 30s}`
 	busyAlert      = `{alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}`
 )
+
+func (w *world) loadSlowly(name, rules string) {
+	owner := 1
+	if name == "g" {
+		owner = 0
+	}
+	w.load(`{name: `+name+`, interval: 2m, rules: [`+rules+`]}`, owner)
+}
 
 // The histories below each lost a page, or sent a false one, while recorders left gaps.
 

@@ -39,9 +39,8 @@ type progress struct {
 	Leader   leaderStatus `json:"note,omitzero"`
 	// Lanes is empty if there is only the main lane, and otherwise begins with that.
 	Lanes []LaneStatus `json:"lanes,omitempty"`
-	// Gaps are as of Next, with those that have left the group. GapsForgottenAt is as in rulestate.State.FormerGaps.
-	Gaps            map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
-	GapsForgottenAt uint64                              `json:"gaps_forgotten_at,omitempty"`
+	// Gaps are as of Next, with those that have left the group. See v8_gaps.go.
+	Gaps map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
 	// Added has the first windows of the recording rules that were added within addedMemory of Next.
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
@@ -120,10 +119,10 @@ func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, b
 	if r == nil {
 		return progress{}, false
 	}
-	return s.progressWithGaps(r.Rules(), id, r.Rules().Lanes(id)), true
+	return progressOfLanes(r.Rules(), id, r.Rules().Lanes(id)), true
 }
 
-func (s *Scheduler) progressWithGaps(in *rulestate.State, id uint64, lanes []*rulestate.Group) progress {
+func progressOfLanes(in *rulestate.State, id uint64, lanes []*rulestate.Group) progress {
 	g := rulestate.Whole(lanes)
 	p := progressOf(id, g)
 	if len(lanes) > 1 {
@@ -131,7 +130,7 @@ func (s *Scheduler) progressWithGaps(in *rulestate.State, id uint64, lanes []*ru
 			return LaneStatus{Members: l.Members, Revision: l.Revision, Last: l.Last, Next: l.Next}
 		})
 	}
-	p.Gaps, p.GapsForgottenAt = s.gapsOf(in, id, g)
+	p.Gaps = gapsOf(in, id, g)
 	return p
 }
 
@@ -167,7 +166,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		leading := status.Leading
 		for _, id := range ids {
 			lanes := r.Rules().Lanes(id)
-			p := s.progressWithGaps(r.Rules(), id, lanes)
+			p := progressOfLanes(r.Rules(), id, lanes)
 			p.Leading, p.VacantFor = leading, vacantFor
 			if leading {
 				s.addLeaderStatus(&p, lanes)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rules"
 )
@@ -182,7 +183,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 		return s.commit(ctx, rulestate.Define{
 			Group: s.lane, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end,
 			Expect: state.Next, Next: never, PagesEnd: s.pagesEnd(end),
-			Members: state.Members.Sum(), KeepGaps: s.gapsToKeep(state), FormerGaps: true,
+			Members: state.Members.Sum(), FormerGaps: true,
 		})
 	}
 	s.revisions = s.revisions[1:]
@@ -236,12 +237,12 @@ func (s *step) pagesEnd(removed int64) int64 {
 func (s *Scheduler) finishRevisions(ctx context.Context) {
 	var timer releaseTimer[partitionPage]
 	var askers releaseTimer[partitionAsker]
+	gapsCopied := map[model.Partition]bool{}
 	for clock.Sleep(ctx, finishEvery) {
 		s.forgetAskers(&askers)
 		timer.beginRound()
 		finished := map[string][]*catalog.RuleGroup{}
-		gaps := map[uint64]map[rulestate.RuleKey]rulestate.Gap{}
-		s.handOverLostGaps(ctx)
+		s.copyGaps(ctx, gapsCopied)
 		for p, r := range *s.replicas.Load() {
 			shown := map[string]map[uint64]bool{}
 			version := s.cfg.Catalog.RulesVersion()
@@ -255,7 +256,6 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 				if state == nil || state.Revision <= source.Revision {
 					continue
 				}
-				gaps[state.ID], _ = s.gapsOf(r.Rules(), state.ID, state)
 				if shown[source.Tenant] == nil {
 					shown[source.Tenant] = s.stillShown(r, source.Tenant, &timer)
 				}
@@ -266,7 +266,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 		}
 		for tenant, sources := range finished {
 			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, sources)); len(through) > 0 {
-				finish := catalog.FinishRevisions{Tenant: tenant, Through: through, Gaps: s.gapsToHandOver(tenant, through, gaps)}
+				finish := catalog.FinishRevisions{Tenant: tenant, Through: through}
 				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.
 				}

@@ -81,7 +81,6 @@ func NewScheduler(cfg Config) *Scheduler {
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	rpc.HandleJSON(cfg.Network, methodFiresUntil, s.serveFiresUntil)
 	rpc.HandleJSON(cfg.Network, methodShowings, s.serveShowings)
-	rpc.HandleJSON(cfg.Network, methodGaps, s.serveGaps)
 	return s
 }
 

@@ -96,9 +96,6 @@ type step struct {
 	name   string
 	tenant *tenant.Tenant
 	view   *query.View
-	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
-	gapsAwaited []model.Partition
-	lostGaps    []catalog.DroppedGap
 	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
 	askedForGaps time.Duration
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
@@ -140,9 +137,6 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	s.forgetOutdated(state)
 	if s.source.Superseded() && s.work.withdrawn != s.listed.changed() && state != nil && state.Revision == s.source.Revision {
 		return immediately, s.withdraw(ctx, state)
-	}
-	if err := s.awaitLostGaps(ctx); err != nil {
-		return 0, err
 	}
 	due, err = s.advance(ctx, state)
 	if owed, ok := errors.AsType[*rules.OwedHandover](err); ok {
@@ -266,9 +260,6 @@ func (s *step) remove(ctx context.Context) error {
 	if state == nil {
 		return nil
 	}
-	if err := s.awaitRoomForGaps(state); err != nil {
-		return err
-	}
 	for _, lane := range s.owner.Rules().Lanes(s.id) {
 		if lane.Next == never {
 			continue
@@ -348,7 +339,6 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.SetHoles(s.holes())
 	s.work.window.SetConfirmation(s.confirmation())
 	s.work.window.SetLags(s.lags(state, state.Next))
-	s.showGaps(state)
 	s.work.window.SetBeginnings(s.beginnings(state, false))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
@@ -424,9 +414,6 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}
-	if err := s.checkLayout(); err != nil {
-		return nil, err
-	}
 	return answers, nil
 }
 
@@ -455,7 +442,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if awaitsRestore(expr, answer) {
 		return nil, s.await(expr)
 	}
-	return answer.Value, s.checkLayout()
+	return answer.Value, nil
 }
 
 // Write implements rules.Store.

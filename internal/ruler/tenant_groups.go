@@ -23,12 +23,6 @@ type tenantGroups struct {
 	paces        func() rules.Paces
 	// inputsBegin is as in rules.Graph.InputsBegin.
 	inputsBegin func() func(reader uint64) int64
-
-	circlesMu sync.Mutex
-	// circles has one function for all the groups of a cycle, once one of them has asked.
-	circles map[uint64]func() *rules.Circles
-
-	askedGaps askedGaps
 }
 
 // A groupEntry is the revisions of a group. It is shared by every version of the catalog that has the same.
@@ -52,9 +46,6 @@ type groupEntry struct {
 	recipes sync.Map
 
 	shortRecords rules.ShortRecords
-
-	recordersKnown sync.Once
-	recorders      []rules.Recorder
 
 	mu sync.Mutex
 	// first and next are the most that is known of the main lane's progress. They never go back:
@@ -81,7 +72,7 @@ func (l *tenantQueue) groupsAt(cfg *Config) *tenantGroups {
 }
 
 func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Processors) *tenantGroups {
-	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources)), circles: map[uint64]func() *rules.Circles{}}
+	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources))}
 	for id, listed := range byGroup(sources) {
 		var e *groupEntry
 		if previous != nil {

@@ -7,8 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 	"github.com/harborlight/tidemark/internal/query"
@@ -90,11 +93,58 @@ func addGaps(a *rulestatepb.Advance, g *rules.Group, state *rulestate.Group) {
 			a.Changes = append(a.Changes, change)
 		}
 		change.Gap = &rulestatepb.Gap{From: a.Window, To: a.Window, Cause: cause, Interval: g.Interval.Milliseconds(), Revision: state.Revision,
-			Metric: []byte(new(Scheduler).gapName(r.Name))}
+			Metric: []byte(r.Name)}
 		if before.Gap.IsZero() {
 			begun = true
 		} else {
 			change.Gap.From = min(before.Gap.From, a.Window)
 		}
+	}
+}
+
+// The gap lasts from 300 s to 900 s, and the reader's range leaves it at 4,500 s.
+func TestAGapOfVersion8HoldsThePagesThatItMayCause(t *testing.T) {
+	const recorders = `{record: whole, expr: load}, {record: holed, expr: costly}`
+	for name, change := range map[string]func(w *world){
+		"before the catalog has it": func(w *world) {},
+		"once its recorder has moved": func(w *world) {
+			w.fail("catalog", false)
+			w.load(`{name: new, interval: 2m, rules: [`+recorders+`]}`, 1)
+			w.delete("g")
+			w.runTo(1500)
+			require.Empty(w.t, w.superseded)
+			require.Empty(w.t, w.GapsAwaited())
+			require.Len(w.t, w.DroppedGaps(""), 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newV8World(t)
+				w.send(`load{host="a"} 0-9000=1`)
+				w.send(`costly{host="a"} 0-2200=1 2200-5000=9`)
+				w.load(`{name: g, interval: 2m, rules: [`+recorders+`]}`, 0)
+				w.runTo(300)
+				w.fail("bug-in-rule", true)
+				w.runTo(900)
+				w.fail("bug-in-rule", false)
+				w.runTo(1200)
+				w.leavesGaps.Store(false)
+				w.fail("catalog", true)
+				w.mu.Lock()
+				w.awaited = []model.Partition{0, 1}
+				w.mu.Unlock()
+				for i := range nodes {
+					w.restart(i)
+				}
+				change(w)
+				w.load(`{name: reader, interval: 2m, rules: [{alert: High, expr: holed > 5},
+					{alert: Few, expr: 'count_over_time(holed[1h]) < count_over_time(whole[1h]) - 2'}]}`, 1)
+				pages := w.runTo(4900)
+				assert.Contains(t, pages, `High{host="a"} fires from 2`, "a missed page")
+				assert.NotRegexp(t, `Few{host="a"} fires from`, pages, "a false page")
+				assert.Contains(t, w.runTo(5900), `Few{host="a"} fires from`, "a missed page")
+			})
+		})
 	}
 }

@@ -26,8 +26,6 @@ type EarlyStore interface {
 	Store
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
-	// Gaps returns the gaps that other groups have by now in what a rule may read, and those that they or its own may be about to note.
-	Gaps(ctx context.Context, r *Rule) ([]ShortOutput, error)
 	// RecordAhead returns nil once the log says that the group's present rules may have written up to a window.
 	RecordAhead(ctx context.Context, through int64) error
 }
@@ -47,8 +45,6 @@ type EarlyPass struct {
 	Beginnings *Beginnings
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64
-	// DroppedGaps are those of recording rules that have left their groups.
-	DroppedGaps []ShortOutput
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
 	// ForNotice says that the tenant is to be told what would fire, so alerts are evaluated even if none can be decided.
@@ -232,9 +228,6 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 
 // outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
 func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
-	if gap := e.State.Rule(r.Key).Gap; gap.To != 0 && gap.To == e.State.Last && slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
-		return watermark.Outlook{}, false // Its input may still be short.
-	}
 	if !r.In(e.State.Members) || r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
 		return watermark.Outlook{}, false
 	}

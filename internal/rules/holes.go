@@ -44,10 +44,11 @@ type Holes struct {
 	Dependences *Dependences
 	// Restored, unless it is zero, runs from a restored tenant's backup until its senders had all had a try. Not all keep
 	// what they could not send, so no alert starts in it that lacking points could start. Afterwards it is a hole.
-	Restored watermark.Span
+	Restored   watermark.Span
+	Unrecorded []Unrecorded
 }
 
-// areKept is false while the cluster writes version 8, whose log has no place for a hole.
+// areKept is false for a window that has not been told of holes.
 func (h Holes) areKept() bool { return h.LostUntil != nil }
 
 // Dependences remembers which selectors can start or end a lane's alerts by lacking points.
@@ -123,6 +124,9 @@ func (j *holeJudge) judge(
 	if window <= j.Restored.To && len(j.Dependences.of(j.rule, present)) > 0 {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
 	}
+	if _, isWithin := j.readsUnrecordedUntil(window); isWithin {
+		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !before[key].Firing() && !j.early[key].Firing() })
+	}
 	// due says that an alert would page in this window.
 	due := func(old rulestate.Alert) bool {
 		if old.Firing() {
@@ -181,7 +185,8 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 			}
 		}
 	}
-	if until := j.readsRestoredUntil(window); until > h.Until {
+	unrecorded, _ := j.readsUnrecordedUntil(window)
+	if until := max(j.readsRestoredUntil(window), unrecorded); until > h.Until {
 		h = rulestate.Hole{Until: until, Cause: rulestate.Lost}
 	}
 	if h.Until == 0 && len(j.Outages) > 0 {

@@ -44,8 +44,8 @@ func (e effect) negated() effect  { return e.gives(present, absent) | e.gives(ab
 
 // A dependence is a selector whose missing points can have an effect on an alert.
 type dependence struct {
-	// selector has no range or offset.
-	selector string
+	// selector has no range or offset. metric is the one that it names, if any.
+	selector, metric string
 	// kept is as in an influence.
 	kept labelFilter
 	// The points are read from offset to offset + length before the window. A hole has no effect until it has lasted
@@ -57,6 +57,9 @@ type dependence struct {
 	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
 	against []dependence
 }
+
+// longestReach is beyond any retention. It keeps the sum of nested ranges from overflowing.
+const longestReach = 100 * 365 * 24 * time.Hour
 
 // maxSelectors bounds the selectors that are looked at for one alert, since rules may read each other in a circle.
 const maxSelectors = 500
@@ -166,7 +169,7 @@ func (f *lackFinder) walkSelector(n *parser.VectorSelector, e effect, d dependen
 		}
 	}
 	if e.has(absent | sparse) {
-		d.selector = selectorAgo(n, 0).String()
+		d.selector, d.metric = selectorAgo(n, 0).String(), reads[0].name
 		if !e.has(sparse) {
 			d.tolerated = tolerated
 		}

@@ -33,8 +33,6 @@ type output struct {
 	leftOut map[*Rule]int
 	// missed has the rules for which one of those is a series that some rule may read.
 	missed map[*Rule]bool
-	// kept has the first maxKeptLeftOut of their points, but for histograms. See v8_left_out.go.
-	kept map[*Rule][]model.Series
 }
 
 // storable encodes the labels of a result. A query can make some that no partition takes, and the window would then try
@@ -189,7 +187,7 @@ func (o *output) flush(ctx context.Context, store Store) error {
 	}
 	for _, ls := range leftOut {
 		if o.leftOut == nil {
-			o.leftOut, o.missed, o.kept = map[*Rule]int{}, map[*Rule]bool{}, map[*Rule][]model.Series{}
+			o.leftOut, o.missed = map[*Rule]int{}, map[*Rule]bool{}
 		}
 		r := writerOf()[string(ls)]
 		o.leftOut[r]++
@@ -197,27 +195,8 @@ func (o *output) flush(ctx context.Context, store Store) error {
 			o.missed[r] = true
 		}
 	}
-	o.keep(leftOut)
-	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut, missed: o.missed, kept: o.kept}
+	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut, missed: o.missed}
 	return nil
-}
-
-// keep remembers the points of series that were left out. Of two with the same labels it keeps the last, as indexWriters does.
-func (o *output) keep(leftOut []model.Labels) {
-	if len(leftOut) == 0 {
-		return
-	}
-	wanted := make(map[string]bool, len(leftOut))
-	for _, ls := range leftOut {
-		wanted[string(ls)] = true
-	}
-	for i, r := range slices.Backward(o.writers) {
-		p := o.points[i]
-		if wanted[string(p.Labels)] && r.Recording && len(p.Points) > 0 && len(o.kept[r]) < maxKeptLeftOut {
-			o.kept[r] = append(o.kept[r], p)
-		}
-		delete(wanted, string(p.Labels))
-	}
 }
 
 // indexWriters finds the rule of each series. A series that has only a marker has none.

@@ -25,13 +25,12 @@ type Read struct {
 
 type readTimes struct {
 	// back and ahead are how far its range and offsets reach from the evaluation time.
-	// Each range counts for longestHold at most.
+	// Each range counts for an hour at most.
 	back, ahead time.Duration
 	// reach is back with the whole of its ranges.
 	reach time.Duration
-	// fixed is the latest time that it reads by an @ with a number, or 0, and fixedRange is how far back from that it may read.
-	fixed      int64
-	fixedRange time.Duration
+	// fixed is the latest time that it reads by an @ with a number, or 0.
+	fixed int64
 }
 
 // From returns the earliest time that the windows from next on read.
@@ -156,13 +155,13 @@ func timesOf(v *parser.VectorSelector, path []parser.Node) readTimes {
 		case *parser.MatrixSelector:
 			length = outer.Range
 		}
-		ranges += min(length, longestHold)
+		ranges += min(length, time.Hour)
 		whole = min(whole+min(length, longestReach), longestReach)
 	}
 	anchored := anchoredOffset(v, path)
 	return readTimes{
 		back: max(offset, anchored) + ranges, ahead: marginAfter(v) - min(offset, anchored),
-		reach: min(max(offset, anchored), longestReach) + whole, fixed: fixedTime(v, path), fixedRange: whole,
+		reach: min(max(offset, anchored), longestReach) + whole, fixed: fixedTime(v, path),
 	}
 }
 

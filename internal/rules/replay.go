@@ -29,7 +29,6 @@ const (
 var (
 	errOldBase        = errors.New("late points may have brought an earlier spell than the base knows of")
 	errUnfinished     = errors.New("there is more to page or record early than there is room for at once")
-	errGapAhead       = errors.New("what the rule reads has a gap, which is left to the group's own windows")
 	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
 )
 
@@ -334,9 +333,6 @@ func (e *replay) commit(ctx context.Context, op rulestate.Early) error {
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, e.State.Rule(e.rule.Key))
 	if len(op.Transitions) > 0 {
-		if err := e.checkGaps(ctx, op.Transitions[len(op.Transitions)-1].Window); err != nil {
-			return err
-		}
 		if err := e.store.Commit(ctx, op); err != nil {
 			return err
 		}
@@ -477,9 +473,6 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 func (e *replay) writeAhead(ctx context.Context, batch []model.Series, recorded map[string]int64) error {
 	if len(batch) == 0 {
 		return nil
-	}
-	if err := e.checkGaps(ctx, e.last); err != nil {
-		return err
 	}
 	if err := e.store.RecordAhead(ctx, e.last); err != nil {
 		return err

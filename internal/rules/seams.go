@@ -43,7 +43,7 @@ func (s seamSide) isFirst() bool {
 func (s seamSide) ownPrevious() int64 {
 	usual, last := s.window-s.interval.Milliseconds(), s.state.Last
 	// Windows that are further apart come from a wrong date.
-	if s.window == s.state.Next && !s.isFirst() && last < s.window && last > usual-longestHold.Milliseconds() {
+	if s.window == s.state.Next && !s.isFirst() && last < s.window && last > usual-time.Hour.Milliseconds() {
 		return last
 	}
 	return usual

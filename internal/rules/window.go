@@ -107,15 +107,13 @@ type Window struct {
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
-
-	gapState
 }
 
 // NewWindow begins the window state.Next, for the rules of that lane. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External, policy Policy) *Window {
 	w := &Window{
 		group: g, state: state, external: external, policy: policy, out: output{at: state.Next, graph: graph},
-		gapState: newGapState(g, state), duplicates: newDuplicates(g),
+		duplicates: newDuplicates(g),
 	}
 	var retired output
 	for _, r := range g.Lacking(state) {
@@ -189,7 +187,6 @@ func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (Outcome, e
 		return Outcome{}, err
 	}
 	w.reportLeftOut()
-	w.keepGaps()
 	outcome := w.outcome()
 	outcome.WithNewSeries = w.withNewSeries
 	return outcome, nil
@@ -271,7 +268,6 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		w.withNewSeries = append(w.withNewSeries, r)
 	}
 	w.out.merge(r, out)
-	w.noteResult(r, err != nil)
 	if size(change) > 0 || change.Error != before.Error {
 		w.keep(change)
 	}
@@ -351,10 +347,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return rulestate.Change{Rule: r.Key}, err
 	}
-	doubts, err := w.checkGaps(ctx, store, r)
-	if err != nil {
-		return rulestate.Change{}, err
-	}
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
 		vector, err := w.queryOrCorrect(ctx, store, r)
@@ -369,10 +361,10 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		change, err := r.record(vector, before, out)
 		fitChange(&change, before, w.roomForChange())
-		change.Error = cmp.Or(doubts.text, r.stateError(fitOutputs(&change, reserve)))
+		change.Error = r.stateError(fitOutputs(&change, reserve))
 		return change, err
 	}
-	breaches, over, err := w.breaches(ctx, store, r, before, doubts)
+	breaches, over, err := w.breaches(ctx, store, r, before)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -385,19 +377,13 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		leftOut += over.count
 	}
 	change := r.changeOf(breaches, before, out.at)
-	change.Error = cmp.Or(doubts.text, r.stateError(leftOut), over.text(), fitChange(&change, before, w.roomForChange()))
+	change.Error = cmp.Or(r.stateError(leftOut), over.text(), fitChange(&change, before, w.roomForChange()))
 	out.alerts(before, change)
 	return change, nil
 }
 
 // breaches evaluates an alerting rule.
-func (w *Window) breaches(
-	ctx context.Context, store Store, r *Rule, before rulestate.Rule, doubts gapDoubts,
-) (map[string]rulestate.Alert, overflow, error) {
-	if doubts.changeQuery() {
-		breaches, err := w.breachesBesideGaps(ctx, store, r, before, doubts)
-		return breaches, overflow{}, err
-	}
+func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule) (map[string]rulestate.Alert, overflow, error) {
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
 		return nil, overflow{}, err

@@ -39,7 +39,9 @@ func (r *run) prepare(ctx context.Context) error {
 		return err
 	}
 	spec := r.spec()
-	spec.FromVersion8 = r.Scenario == "full-stop"
+	if spec.FromVersion8, err = r.beginsAtVersion8(ctx); err != nil {
+		return err
+	}
 	if err := r.createTenants(ctx, world.New(spec)); err != nil {
 		return err
 	}
@@ -152,4 +154,18 @@ func (r *run) loadRules(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, w.Warmup-w.Interval-r.recorder.Now())
 	defer cancel()
 	return r.nodes.PutRules(ctx, w, "")
+}
+
+func (r *run) beginsAtVersion8(ctx context.Context) (bool, error) {
+	if r.Scenario != "full-stop" {
+		return false, nil
+	}
+	var status struct {
+		ClusterVersion int `json:"cluster_version"`
+	}
+	body, err := r.nodes.Insist(ctx, http.MethodGet, "/admin/upgrade", "", nil)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status.ClusterVersion <= 8, err
 }

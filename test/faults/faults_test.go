@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/lab/verify"
 	"github.com/harborlight/tidemark/lab/verify/check"
 	"github.com/harborlight/tidemark/lab/verify/fault"
@@ -56,7 +57,10 @@ func TestPromises(t *testing.T) {
 		testUpgrade(t, binary)
 	})
 	runApart(t, binary, "full-stop", func(t *testing.T) {
-		testFullStop(t, binary)
+		testFullStop(t, binary, clustertest.Version8)
+	})
+	runApart(t, binary, "full-stop-from-9", func(t *testing.T) {
+		testFullStop(t, binary, clustertest.Version9)
 	})
 	for _, cfg := range mixes() {
 		runApart(t, binary, fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {

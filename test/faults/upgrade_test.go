@@ -24,9 +24,9 @@ func testUpgrade(t *testing.T, binary string) {
 	}
 }
 
-func testFullStop(t *testing.T, binary string) {
+func testFullStop(t *testing.T, binary, from string) {
 	report := run(t, verify.Config{
-		Binary: binary, OldBinary: yielding(t, clustertest.BuildCommit(t, clustertest.Version8)), Seed: 1, Scenario: "full-stop", Speed: 5,
+		Binary: binary, OldBinary: yielding(t, clustertest.BuildCommit(t, from)), Seed: 1, Scenario: "full-stop", Speed: 5,
 		BlockDuration: 2 * time.Second, Bucket: true, Delete: true,
 	})
 	require.Positive(t, report.Faults[string(fault.FullStop)])
