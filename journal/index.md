@@ -184,6 +184,7 @@
 - [The coordinator's part of a query](the-coordinator.md)
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
+- [What becomes of the gaps that version 8 left in recorded series?](the-gaps-of-version-8.md)
 - [Where the last hour lives](the-last-hour.md)
 - [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md)
 - [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md)
