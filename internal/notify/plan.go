@@ -14,6 +14,8 @@ const (
 	// maxShown is a little more than Alertmanager's default group_interval, which is the longest that it
 	// waits before it passes on a new alert. If the alert is resolved during that wait, nobody is notified.
 	maxShown = 5*time.Minute + 10*time.Second
+	// reckoningSlack is by how much two leaders may differ on how long a page has been shown.
+	reckoningSlack = 4 * time.Second
 	// anyTurn is longer than any route waits.
 	anyTurn = 365 * 24 * time.Hour
 	// otherDestinationsTimeout is how long a page that one destination has taken as firing and as resolved
@@ -42,6 +44,9 @@ type plan struct {
 	finished []*rulestate.Page
 	// lingering have ended, but are left firing for now.
 	lingering []*rulestate.Page
+	// owed are those of them that are known to be left firing for a reason. The others have had their time, and only
+	// wait for an answer. A resolution that was never recorded may have been sent for them, so a repeat could page again.
+	owed []*rulestate.Page
 	// queued has, by their labels, the pages that wait for an earlier one to be resolved.
 	queued map[string][]*rulestate.Page
 	// unverified are still shown, and no answer has told whether the destination restarted during their turn.
@@ -130,15 +135,19 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
 		wholeTurn := h.afterRestart(turn, shown, mono)
+		knownTurn := wholeTurn
 		if h.turnUnknown && page.EndsAt != 0 && page.EndsAt <= delivery.At {
 			wholeTurn += unknownTurnGrace
 		}
 		if shownAtAnswer := shown - (mono - h.shownAt); h.shownTurn == 0 || shownAtAnswer < wholeTurn-checkTimeout {
 			p.unverified = append(p.unverified, turnUnderWay{page, wholeTurn - shown})
 		}
-		left := leastShown(page, wholeTurn) - shown
+		if h.failed {
+			knownTurn = wholeTurn
+		}
+		left, surelyLeft := leastShown(page, wholeTurn)-shown, leastShown(page, knownTurn)-shown-reckoningSlack
 		if ahead[string(page.Labels)] >= turn {
-			left = 0
+			left, surelyLeft = 0, 0
 		}
 		switch left = max(left, h.keptFor(page.ID, mono)); {
 		case page.EndsAt == 0:
@@ -148,6 +157,9 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		default:
 			p.lingering = append(p.lingering, page)
 			p.wait = min(cmp.Or(p.wait, left), left)
+			if surelyLeft > 0 || h.unheardAt[page.ID] != 0 {
+				p.owed = append(p.owed, page)
+			}
 		}
 	}
 	return p

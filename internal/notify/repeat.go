@@ -39,7 +39,7 @@ func (t *repeatTimer) dueRepeats(destination string, p plan, stillRepeated func(
 	maps.DeleteFunc(t.sentAt, func(_ uint64, at time.Duration) bool { return mono-at >= repeatEvery })
 	firing := p.repeats
 	if !IsPager(destination) {
-		firing = slices.Concat(firing, p.lingering) // An Alertmanager that restarts forgets those too.
+		firing = slices.Concat(firing, p.owed) // An Alertmanager that restarts forgets those too.
 	}
 	for _, page := range firing {
 		if _, recent := t.sentAt[page.ID]; !recent {
