@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/bench/account"
 	"github.com/harborlight/tidemark/lab/fleet"
 	"github.com/harborlight/tidemark/lab/pager"
 	"github.com/harborlight/tidemark/lab/panel"
@@ -68,6 +69,8 @@ type options struct {
 	// Or a system that is running.
 	urls, writeURLs, queryURLs []string
 	part                       part
+	frontHost, timetable       string
+	auditAll                   bool
 	token                      string
 	pids                       []int
 	processes, dataDirs        []string
@@ -91,8 +94,9 @@ together. At --scale 1 that is the stand-in for a production fleet: 5 million se
 points a second, 15,000 rules and 50 queries a second. It fails if an answer was wrong, or a page
 false or missed.
 
-On other machines, which it cannot reach, the scenarios kill, lose, add and pause leave the harm to
-you: do it when their phase begins, and undo it when that ends.
+On other machines, which it cannot reach, the scenarios kill, zone, lose, add and pause leave the
+harm to you: do it when their phase begins, and undo it when that ends. --timetable says when that is.
+With kill=120 or zone=180, the phase lasts so many seconds.
 
 Each scenario gets a line of figures. writes_s, dashboards_s and windows_s say how long after its phase
 those were as in the steady phase again. With recovered=0 one was not, within --recovery.
@@ -120,6 +124,7 @@ Scenarios, for --scenario:
 			return errors.Join(o.publish(cmd, report), report.failure())
 		},
 	}
+	cmd.AddCommand(account.SampleCommand(), account.MergeCommand())
 	cmd.Flags().SortFlags = false
 	o.loadFlags(cmd.Flags())
 	o.targetFlags(cmd.Flags())
@@ -156,7 +161,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7, or each in turn to its own, such as 0-1/2-3/4 (needs taskset)")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON, not a table")
 	f.StringVar(&o.jsonFile, "output", "", "also write the JSON to this file")
-	f.StringVar(&o.profiles, "profiles", "", "save the first node's CPU and heap profiles of each phase in this folder")
+	f.StringVar(&o.profiles, "profiles", "", "save each phase's profiles in this folder: the first node's, or with --part those of a share of the nodes")
 }
 
 func (o *options) targetFlags(f *pflag.FlagSet) {
@@ -176,6 +181,9 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.writeURLs, "write-url", nil, "or another system's remote write URLs; {tenant} and {n} become a tenant's ID and number")
 	f.StringSliceVar(&o.queryURLs, "query-url", nil, "and what precedes its /api/v1/query_range, likewise")
 	f.Var(&o.part, "part", "be one of N benchmarks that share the load and keep in step, each with some of the tenants and its own report")
+	f.StringVar(&o.frontHost, "front", "", "the host of the nodes' --external-url, which is some part's --receiver; senders then seem to come through it")
+	f.StringVar(&o.timetable, "timetable", "", "with --part, write to this file before the warm-up when each scenario begins and ends, and whom it befalls")
+	f.BoolVar(&o.auditAll, "audit-all", false, "at the end, count the acknowledged points of one metric in every tenant, and not in a sample")
 	f.StringVar(&o.token, "token", "", "bearer token (default $TIDEMARK_TOKEN)")
 	f.IntSliceVar(&o.pids, "pids", nil, "the running system's processes, to meter")
 	f.StringSliceVar(&o.processes, "process", nil, "or their names")
@@ -227,6 +235,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 		return errors.New("give as many --ready-url as --write-url, or none")
 	case o.part.of > 0 && !o.running():
 		return errors.New("--part needs a system that is running: give --url")
+	case o.timetable != "" && o.part.of == 0:
+		return errors.New("--timetable needs --part, which may be 1/1")
 	case o.part.of > o.fleet.Tenants:
 		return errors.New("every part needs a tenant: give fewer parts, or more --tenants")
 	case o.rules > 0 && len(o.writeURLs) > 0 && o.rulesDir == "":

@@ -19,7 +19,7 @@ const (
 
 // A member is an entry of /admin/nodes.
 type member struct {
-	ID, State                   string
+	ID, State, URL              string
 	Replicas, Arriving, Leaving int
 	DiskBytes                   float64 `json:"disk_bytes"`
 }
@@ -72,8 +72,8 @@ func (a *scenarioRun) add() error {
 	return nil
 }
 
-func (a *scenarioRun) members(ctx context.Context) (all []member, err error) {
-	body, err := a.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
+func (r *run) members(ctx context.Context) (all []member, err error) {
+	body, err := r.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
 	if err == nil {
 		err = json.Unmarshal(body, &all)
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -40,8 +42,20 @@ func (o *options) takeShare(whole *fleet.Fleet) *fleet.Fleet {
 	if o.part.of == 0 {
 		return whole
 	}
+	// The largest tenants of the whole fleet have the relays, and not the largest of each share.
+	relayed, left := map[*fleet.Tenant]int{}, int(o.relayed*float64(len(whole.Hosts)))
+	for _, t := range whole.Tenants {
+		relayed[t] = min(left, len(t.Hosts))
+		left -= relayed[t]
+	}
 	weight := pager.Weight(whole)
 	share := whole.Share(o.part.number-1, o.part.of)
+	if !o.fleet.Irregular {
+		o.relayed = 0
+		for _, t := range share.Tenants {
+			o.relayed += float64(relayed[t]) / float64(len(share.Hosts))
+		}
+	}
 	o.rules = int(math.Round(float64(o.rules) * pager.Weight(share) / weight))
 	o.qps /= float64(o.part.of)
 	return share
@@ -55,22 +69,49 @@ func (p *part) prefix(kind string) string {
 	return kind + strconv.Itoa(p.number)
 }
 
-// meet waits until every part has come to the same stage, so that their phases coincide.
-// They tell each other through the system, which is all that they have in common.
-func (r *run) meet(ctx context.Context, stage string) {
+// meet waits until every part has come to the same stage, and returns the second in which the last one did, which is the
+// same for all. They tell each other through the system, which is all that they have in common.
+func (r *run) meet(ctx context.Context, stage string) time.Time {
+	came := time.Now().Truncate(time.Second)
 	if r.part.of < 2 {
-		return
+		return came
 	}
 	t := fleet.New(fleet.Config{Prefix: "bench", TenantLabel: r.fleet.Config.TenantLabel}).Tenants[0]
 	name := []labels.Label{{Name: "__name__", Value: "bench_" + stage}, {Name: "part", Value: r.part.String()}}
+	expr := fmt.Sprintf("max(bench_%s) and count(bench_%[1]s) == %d", stage, r.part.of)
 	for agents.Sleep(ctx, time.Second/4) {
 		encoder := agents.NewEncoder()
 		now := time.Now().UnixMilli()
-		encoder.AddPoint(name, now, 1)
+		encoder.AddPoint(name, now, float64(came.Unix()))
 		r.client.Post(ctx, agents.Balanced, agents.Request{Tenant: t, Body: encoder.Finish(), Agent: "bench", Backfill: true, Timeout: queryTimeout})
-		answer, _, _ := r.system.query(ctx, t, "count(bench_"+stage+")", panel.Range{Start: now, End: now, Step: 1000}, queryTimeout)
-		if met, _ := answer.Last(); int(met) >= r.part.of {
-			return
+		answer, _, _ := r.system.query(ctx, t, expr, panel.Range{Start: now, End: now, Step: 1000}, queryTimeout)
+		if last, met := answer.Last(); met {
+			return time.Unix(int64(last), 0)
 		}
 	}
+	return came
+}
+
+// setTimetable fixes when every phase ends, so that the parts, and whoever does the harm on other machines, cannot drift
+// apart. The file has a line for each scenario: its first and last second in Unix time, its name, and its victims' places.
+func (r *run) setTimetable(met time.Time) error {
+	if r.part.of == 0 {
+		return nil
+	}
+	r.due = met.Add(2 * time.Second)
+	if r.timetable == "" {
+		return nil
+	}
+	var text strings.Builder
+	from := r.due.Add(r.warmup + r.duration)
+	for _, s := range r.plan {
+		var victims []string
+		for _, node := range r.victimsOf(s) {
+			victims = append(victims, strconv.Itoa(node))
+		}
+		name, _, _ := strings.Cut(s.name, "=")
+		fmt.Fprintln(&text, from.Unix(), from.Add(s.length).Unix(), name, strings.Join(victims, ","))
+		from = from.Add(s.length + r.recovery)
+	}
+	return os.WriteFile(r.timetable, []byte(text.String()), 0o644)
 }

@@ -91,6 +91,9 @@ func (r *run) dashboard(ctx context.Context, p panel.Panel, e event, due time.Ti
 	}
 	e.took = arrived.Sub(due)
 	r.slowest.consider(e, p, answer.Stats)
+	if r.part.of > 0 {
+		r.waits.note(e, answer.Stats)
+	}
 	return e, ""
 }
 
@@ -120,12 +123,13 @@ func (r *run) audit(ctx context.Context, t *fleet.Tenant, k panel.Expectation) {
 	if at <= k.Origin {
 		return
 	}
-	p := panel.CountSeries(t, "node_cpu_seconds_total", at-k.Origin+1)
 	steps := panel.Range{Start: at, End: at, Step: 1000}
-	began := time.Now()
-	answer, _, err := r.system.query(ctx, t, p.Query(), steps, time.Minute)
-	result, err := judge(answer, err, func() error { return p.Check(answer, steps, k) })
-	r.audits.add(event{at: began.UnixNano(), took: time.Since(began), outcome: result}, fmt.Sprintf("audit of %s: %s: %v", t.ID, p.Query(), err))
+	for _, p := range panel.CountSeriesInPieces(t, "node_cpu_seconds_total", at-k.Origin+1) {
+		began := time.Now()
+		answer, _, err := r.system.query(ctx, t, p.Query(), steps, time.Minute)
+		result, err := judge(answer, err, func() error { return p.Check(answer, steps, k) })
+		r.audits.add(event{at: began.UnixNano(), took: time.Since(began), outcome: result}, fmt.Sprintf("audit of %s: %s: %v", t.ID, p.Query(), err))
+	}
 }
 
 // probe measures the time to visibility: from a point's acknowledgement by one node to an

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"encoding/json"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -41,8 +42,8 @@ type record struct {
 }
 
 type chunk struct {
-	events []event
-	latest int64 // of their beginnings
+	events           []event
+	earliest, latest int64 // of their beginnings
 }
 
 const chunkEvents = 1 << 14
@@ -52,11 +53,11 @@ func (r *record) add(e event, problem string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1].events) == chunkEvents {
-		r.chunks = append(r.chunks, chunk{events: make([]event, 0, chunkEvents)})
+		r.chunks = append(r.chunks, chunk{events: make([]event, 0, chunkEvents), earliest: e.at})
 	}
 	last := &r.chunks[len(r.chunks)-1]
 	last.events = append(last.events, e)
-	last.latest = max(last.latest, e.at)
+	last.earliest, last.latest = min(last.earliest, e.at), max(last.latest, e.at)
 	if e.outcome != good && len(r.examples[e.outcome]) < 3 {
 		when := time.Unix(0, e.at).Format("15:04:05.000 ")
 		r.examples[e.outcome] = append(r.examples[e.outcome], when+problem[:min(len(problem), 600)])
@@ -70,17 +71,26 @@ func (r *record) problems() []string {
 }
 
 // during returns the events that began in [from, to).
-func (r *record) during(from, to time.Time) (events []event) {
+func (r *record) during(from, to time.Time) []event { return slices.Collect(r.between(from, to)) }
+
+// between is during without a copy.
+func (r *record) between(from, to time.Time) iter.Seq[event] {
 	r.mu.Lock()
 	chunks := slices.Clone(r.chunks)
 	r.mu.Unlock()
 	first, end := from.UnixNano(), to.UnixNano()
-	for _, c := range chunks {
-		if c.latest >= first {
-			events = append(events, filter(c.events, func(e event) bool { return first <= e.at && e.at < end })...)
+	return func(yield func(event) bool) {
+		for _, c := range chunks {
+			if c.latest < first || c.earliest >= end {
+				continue
+			}
+			for _, e := range c.events {
+				if first <= e.at && e.at < end && !yield(e) {
+					return
+				}
+			}
 		}
 	}
-	return events
 }
 
 func (r *record) all() []event { return r.during(time.Unix(0, 0), time.Unix(0, math.MaxInt64)) }

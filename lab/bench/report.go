@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/harborlight/tidemark/lab/bench/account"
 	"github.com/harborlight/tidemark/lab/fleet"
 	"github.com/harborlight/tidemark/lab/pager"
 	"github.com/harborlight/tidemark/lab/panel"
@@ -38,11 +39,12 @@ type report struct {
 	DiskBytes    int64            `json:"disk_bytes"`
 	DiskByKind   map[string]int64 `json:"disk_bytes_by_extension"`
 	// BytesPerPoint is for one replica, and includes logs and whatever is not yet compacted.
-	BytesPerPoint float64     `json:"disk_bytes_per_point"`
-	Problems      []string    `json:"problems,omitempty"`
-	Unfinished    string      `json:"unfinished,omitempty"` // why the run ended early
-	Slowest       []slowQuery `json:"slowest_queries"`      // of each class, in the whole run
-	Crashed       []string    `json:"crashed,omitempty"`    // the logs of nodes that ended by themselves
+	BytesPerPoint float64       `json:"disk_bytes_per_point"`
+	Problems      []string      `json:"problems,omitempty"`
+	Unfinished    string        `json:"unfinished,omitempty"` // why the run ended early
+	Slowest       []slowQuery   `json:"slowest_queries"`      // of each class, in the whole run
+	Crashed       []string      `json:"crashed,omitempty"`    // the logs of nodes that ended by themselves
+	Part          *account.Part `json:"part,omitempty"`       // for `bench merge`, with --part
 }
 
 // A phase is a stretch of the run, and what was measured in it.

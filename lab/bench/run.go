@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
 	"github.com/harborlight/tidemark/lab/pager"
@@ -42,10 +44,14 @@ type run struct {
 	readers  atomic.Uint64
 	phases   []*phase
 	played   []played
+	// due is when the phase before the next ends by the timetable. Only parts have one.
+	due     time.Time
+	nodeIDs map[string]int
 
 	writes, queries, probes, audits record
 	slowest                         slowest
 	attempts                        attemptLog
+	waits                           waitLog
 	noise                           record // the requests of whoever floods the system
 }
 
@@ -65,7 +71,7 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	if err != nil {
 		return nil, err
 	}
-	if o.probes {
+	if r.front = o.frontHost; o.probes && r.front == "" {
 		r.front = listener.Addr().String()
 	}
 	door, routes := newFrontDoor(o.trust), http.NewServeMux()
@@ -104,6 +110,9 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	if stopped != nil {
 		rep.Unfinished = stopped.Error()
 	}
+	if o.part.of > 0 {
+		rep.Part = r.detail(rep)
+	}
 	return rep, nil
 }
 
@@ -126,6 +135,9 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.issueTokens(ctx); err != nil {
 		return err
 	}
+	if err := r.learnNodeIDs(ctx); err != nil {
+		return err
+	}
 	r.meet(ctx, "created")
 	filled, err := r.fillHistory(ctx)
 	if err != nil {
@@ -144,7 +156,9 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.loadRules(ctx); err != nil {
 		return err
 	}
-	r.meet(ctx, "loaded")
+	if err := r.setTimetable(r.meet(ctx, "loaded")); err != nil {
+		return err
+	}
 	// With a shorter interval the point is to exceed what the default limits allow.
 	if r.fleet.Config.Interval >= 15*time.Second && r.scale <= 1 {
 		if err := r.system.configure(ctx, "_default", ingestLimits(nil)); err != nil {
@@ -283,7 +297,11 @@ func (r *run) measure(ctx context.Context) error {
 	defer cancel()
 	clients.Go(func() { r.read(ctx, r.qps, r.deck) })
 	clients.Go(func() { r.probe(ctx) })
-	r.cueIncidents(r.warmup + r.duration + time.Duration(len(r.plan))*(r.upset+r.recovery))
+	length := r.warmup + r.duration
+	for _, s := range r.plan {
+		length += s.length + r.recovery
+	}
+	r.cueIncidents(length)
 
 	r.pass(ctx, &phase{Name: "warm-up"}, r.warmup)
 	r.phases = append(r.phases, r.pass(ctx, &phase{Name: "steady", Figures: map[string]float64{}}, r.duration))
@@ -313,7 +331,12 @@ func (r *run) cueIncidents(length time.Duration) {
 
 // pass lets the time of a phase go by.
 func (r *run) pass(ctx context.Context, p *phase, d time.Duration) *phase {
-	timed, cancel := context.WithTimeout(ctx, d)
+	end := time.Now().Add(d)
+	if !r.due.IsZero() {
+		r.due = r.due.Add(d)
+		end = r.due
+	}
+	timed, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	return r.passUntil(ctx, p, d, timed.Done())
 }
@@ -336,19 +359,7 @@ func (r *run) passUntil(ctx context.Context, p *phase, d time.Duration, over <-c
 	return p
 }
 
-func (r *run) profile(ctx context.Context, phase string, d time.Duration) (wait func()) {
-	var wg sync.WaitGroup
-	if r.profiles != "" && phase != "warm-up" {
-		wg.Go(func() {
-			if err := r.system.saveProfiles(ctx, r.profiles, phase, d); err != nil {
-				fmt.Fprintln(r.log, "no profile:", err)
-			}
-		})
-	}
-	return wg.Wait
-}
-
-// conclude waits for the pages that are due, and then audits a sample of the tenants.
+// conclude waits for the pages that are due, and then audits the tenants, or a sample of them.
 func (r *run) conclude(ctx context.Context) {
 	timeout := 4 * time.Minute
 	if r.system.lost.Load() {
@@ -362,8 +373,27 @@ func (r *run) conclude(ctx context.Context) {
 	})()
 	for r.pager.Verdict().Missed > 0 && time.Since(began) < timeout && agents.Sleep(ctx, time.Second) {
 	}
-	for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
-		r.audit(ctx, r.fleet.Tenants[i], r.expectation(r.fleet.Tenants[i]))
+	audited := r.fleet.Tenants
+	if !r.auditAll {
+		audited = nil
+		for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
+			audited = append(audited, r.fleet.Tenants[i])
+		}
 	}
+	var audits errgroup.Group
+	audits.SetLimit(8)
+	for _, t := range audited {
+		audits.Go(func() error {
+			if ctx.Err() == nil {
+				r.audit(ctx, t, r.expectation(t))
+			}
+			return nil
+		})
+	}
+	_ = audits.Wait() // Their outcomes are recorded.
 	r.auditRecords(ctx)
+	// A part that left would take its load, or the front door, from those that still wait for pages.
+	leaving, cancel := context.WithDeadline(ctx, began.Add(timeout+time.Minute))
+	defer cancel()
+	r.meet(leaving, "concluded")
 }

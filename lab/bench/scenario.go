@@ -39,16 +39,17 @@ const (
 	lived                             // the cluster must have a --history
 	zoned                             // it befalls the victim's zone
 	untimed                           // its phase lasts until it is done
+	seconds                           // it may take the length of its phase, after "="
 )
 
 func scenarios() []scenario {
 	return []scenario{
-		{"kill", "a node is killed, and started again afterwards", fault | restarts | byHand, func(a *scenarioRun) error { return a.crash(a.upset, false) }},
+		{"kill", "a node is killed, and started again afterwards", fault | restarts | byHand | seconds, func(a *scenarioRun) error { return a.crash(scenarioOvertime, false) }},
 		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, false) }},
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
 		{"quick-restart", "a node is killed, and started again after 5 s", fault | byCommand, (*scenarioRun).quickRestart},
 		{"crash-loop", "the same once a minute", fault | byCommand, (*scenarioRun).crashLoop},
-		{"zone", "the victim's zone is killed, and started again afterwards", fault | restarts | zoned, (*scenarioRun).loseZone},
+		{"zone", "the victim's zone is killed, and started again afterwards", fault | restarts | zoned | byHand | seconds, (*scenarioRun).loseZone},
 		{"surge", "the same, with twice the writes and four times the dashboards", fault | restarts | zoned, (*scenarioRun).surgeWithoutZone},
 		{"rolling", "each node in turn is stopped cleanly and started again, however long that takes", restarts | untimed, (*scenarioRun).roll},
 		{"balancer-down", "for a minute, no write or health check reaches any node", 0, (*scenarioRun).stopBalancer},
@@ -57,7 +58,7 @@ func scenarios() []scenario {
 		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
 		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
-		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.victim, a.upset, time.Second) }},
+		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand | seconds, func(a *scenarioRun) error { return a.freeze(a.victim, a.upset, time.Second) }},
 		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(a.victim, 300*time.Millisecond, 700*time.Millisecond) }},
 		{"slow", "a node runs for only 5 ms of every 50; with slow=0.2, for 10", fault, (*scenarioRun).slow},
 		{"slow-machines", "one node in six runs at half speed, and clients go on using it", restarts, (*scenarioRun).slowMachines},
@@ -123,7 +124,7 @@ func planScenarios(o options) (plan []step, err error) {
 		}
 		s.rate, _ = strconv.ParseFloat(arg, 64)
 		s.length = o.upset
-		if name == "pause" && s.rate > 0 {
+		if s.needs&seconds != 0 && s.rate > 0 {
 			s.length = milliseconds(1000 * s.rate)
 		}
 		victims := o.nodes
@@ -145,6 +146,8 @@ func planScenarios(o options) (plan []step, err error) {
 			return nil, fmt.Errorf("the scenario %s needs three --zones or more", name)
 		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
 			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
+		case s.needs&backlog != 0 && o.timetable != "":
+			return nil, fmt.Errorf("the scenario %s has no fixed length: leave out --timetable", name)
 		case s.needs&ownAPI != 0 && len(o.writeURLs) > 0:
 			return nil, fmt.Errorf("the scenario %s needs Tidemark's own API", name)
 		}
@@ -180,8 +183,8 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 			return err
 		}
 	}
-	if p.victims != nil && r.system.tidemark {
-		// No system can answer through a frozen node. The question is what the others do.
+	if p.victims != nil && r.system.tidemark && r.part.of == 0 {
+		// No system can answer through a frozen node. The question is what the others do. Parts have only the health checks.
 		for _, node := range p.victims {
 			defer r.system.avoid(node)()
 		}
@@ -209,7 +212,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	if s.needs&backlog != 0 {
 		catchingUp := &phase{Name: "backlog of " + s.name, from: p.to, Figures: map[string]float64{}}
 		<-acting.Done()
-		catchingUp.to = time.Now()
+		catchingUp.to, r.due = time.Now(), time.Time{}
 		r.phases = append(r.phases, catchingUp)
 	}
 	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing, Figures: map[string]float64{}}, r.recovery)

@@ -141,10 +141,10 @@ func (s *servers) readyURLs() (ready []string) {
 	return ready
 }
 
-// zoneOf returns the first nodes that are in one zone with a node.
-func (s *servers) zoneOf(node int) (zone []int) {
-	for other := range s.options.nodes {
-		if other*s.zones/s.options.nodes == node*s.zones/s.options.nodes {
+// zoneOf returns those of the first nodes that are in one zone with a node.
+func (s *servers) zoneOf(node, nodes int) (zone []int) {
+	for other := range nodes {
+		if other*s.zones/nodes == node*s.zones/nodes {
 			zone = append(zone, other)
 		}
 	}

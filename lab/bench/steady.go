@@ -20,6 +20,9 @@ const (
 )
 
 func (a *scenarioRun) loseZone() error {
+	if a.running() {
+		return nil
+	}
 	err := a.killZone()
 	end, _ := a.during.Deadline()
 	a.phase.Figures["restart_seconds"] = round(time.Since(end).Seconds())
@@ -98,8 +101,10 @@ func (a *scenarioRun) slowMachines() error {
 // victimsOf returns the nodes that a scenario takes out or slows down for all of its phase.
 func (r *run) victimsOf(s step) []int {
 	switch {
+	case s.needs&zoned != 0 && r.running():
+		return r.servers.zoneOf(r.victim, len(r.urls))
 	case s.needs&zoned != 0:
-		return slices.DeleteFunc(r.servers.zoneOf(r.victim), func(node int) bool { return !r.servers.nodes()[node].Running() })
+		return slices.DeleteFunc(r.servers.zoneOf(r.victim, r.nodes), func(node int) bool { return !r.servers.nodes()[node].Running() })
 	case s.needs&fault != 0:
 		return []int{r.victim}
 	}

@@ -208,22 +208,3 @@ func writeRuleFiles(ctx context.Context, dir, command string, groups []pager.Gro
 	}
 	return runShell(ctx, command)
 }
-
-// saveProfiles keeps the first node's profiles of the next d.
-func (s *system) saveProfiles(ctx context.Context, dir, phase string, d time.Duration) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	cpu := fmt.Sprintf("profile?seconds=%d", int(max(1, min(30, d.Seconds()-1))))
-	for _, p := range [][2]string{{"cpu", cpu}, {"heap", "heap"}} {
-		body, err := s.call(ctx, http.MethodGet, s.queryURLs[0]+"/debug/pprof/"+p[1], "", "")
-		if err != nil {
-			return err
-		}
-		name := strings.ReplaceAll(phase, " ", "-") + "." + p[0] + ".pprof"
-		if err := os.WriteFile(filepath.Join(dir, name), body, 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -191,6 +191,18 @@ func CountSeries(t *fleet.Tenant, metric string, window int64) Panel {
 	return Panel{Tenant: t, hosts: len(t.Hosts), expr: aggregate{"sum", "zone", sc.over("count_over_time", metric, window)}}
 }
 
+// CountSeriesInPieces is CountSeries, with one panel for each zone of a tenant that is too large for one query.
+func CountSeriesInPieces(t *fleet.Tenant, metric string, window int64) (panels []Panel) {
+	const mostHosts = 50_000
+	if len(t.Hosts) <= mostHosts {
+		return []Panel{CountSeries(t, metric, window)}
+	}
+	for _, sc := range (scope{tenant: t, hosts: t.Hosts}).split("zone=", func(h *fleet.Host) string { return h.Zone }) {
+		panels = append(panels, Panel{Tenant: t, hosts: len(sc.hosts), expr: aggregate{"sum", "zone", sc.over("count_over_time", metric, window)}})
+	}
+	return panels
+}
+
 // RatesByRegion returns a panel that sums, by region, the rates of one of a tenant's metrics over window milliseconds.
 func RatesByRegion(t *fleet.Tenant, metric string, window int64) Panel {
 	sc := scope{tenant: t, hosts: t.Hosts}
