@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -102,11 +103,13 @@ func TestPartsShareARunningClusterInStep(t *testing.T) {
 	var (
 		reports [2]report
 		parts   errgroup.Group
+		dir     = t.TempDir()
 	)
 	for i, fill := range []string{"2m", "30m"} {
 		parts.Go(func() (err error) {
 			time.Sleep(time.Duration(i) * 3 * time.Second)
-			reports[i], err = execute(t, fmt.Sprintf("--url %s --partitions 8 --fill %s --part %d/2", c.Nodes[0].URL, fill, i+1))
+			reports[i], err = execute(t, fmt.Sprintf("--url %s --partitions 8 --fill %s --part %d/2 --timetable %s/%[3]d --audit-all"+
+				" --scenario kill=1,zone=2 --victim 0 --zones 3 --recovery 1s", c.Nodes[0].URL, fill, i+1, dir))
 			return err
 		})
 	}
@@ -117,6 +120,21 @@ func TestPartsShareARunningClusterInStep(t *testing.T) {
 	whole := fleet.New(fleet.StandIn(0.0005))
 	require.Equal(t, whole.Series(), reports[0].Load.Series+reports[1].Load.Series)
 	require.Equal(t, len(whole.Tenants), reports[0].Load.Tenants+reports[1].Load.Tenants)
+	require.Equal(t, len(whole.Tenants), reports[0].Audits.Count+reports[1].Audits.Count)
+
+	first, err := os.ReadFile(dir + "/1")
+	require.NoError(t, err)
+	second, err := os.ReadFile(dir + "/2")
+	require.NoError(t, err)
+	require.Equal(t, string(first), string(second))
+	var from int64
+	_, err = fmt.Sscan(string(first), &from)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("%d %d kill 0\n%d %d zone 0\n", from, from+1, from+2, from+4), string(first))
+	for _, r := range reports {
+		require.False(t, r.Phases[2].Began.Before(time.Unix(from, 0)), "the steady phase ends by the timetable")
+		require.Len(t, r.Part.Phases, 6)
+	}
 }
 
 func TestASystemThatForgetsFails(t *testing.T) {
@@ -167,6 +185,7 @@ func TestBadFlagsAreExplained(t *testing.T) {
 		"--scenario pause --nodes 1":       "--victim",
 		"--part 3/2":                       "1/3, 2/3 and 3/3",
 		"--part 1/2":                       "give --url",
+		"--timetable t":                    "needs --part",
 		"--mix galaxy=1":                   "--mix takes",
 		"--write-url http://a/write":       "go together",
 		"--rule-mix few":                   "the mixes are",

@@ -152,7 +152,9 @@ func (r *report) time(p Phase, uses []use) {
 		}
 	}
 	r.header("The machines' time", "Cores", "%", "Of which")
-	row := func(name string, cores float64, detail string) { r.row(name, cores, 100*cores/max(1e-9, all.cores()), detail) }
+	row := func(name string, cores float64, detail string) {
+		r.row(name, cores, 100*cores/max(1e-9, all.cores()), detail)
+	}
 	row("Computing", all.node-work["network"], largest(work, "network", len(work)))
 	row("Sending: the nodes' calls and HTTP", work["network"], "")
 	row("Sending: interrupts", all.interrupts, "")
