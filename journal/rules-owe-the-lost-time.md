@@ -48,7 +48,7 @@ That misses a rule which was changed before the replay, and that is the usual re
 
 ## What is left
 
-`ALERTS` is written without the lost points, since alerts on raw series go on. Of several lost edits of a group, only the last is known ([U115](bugs/u115-two-lost-edits-double-some-records.md)).
+`ALERTS` is written without the lost points, since alerts on raw series go on. Of several lost edits of a group only the last is known, so the windows before it are left to the restored records ([U115](bugs/u115-two-lost-edits-double-some-records.md)).
 
 ## A second look
 

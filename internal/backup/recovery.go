@@ -4,6 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -90,4 +94,52 @@ func (r *restore) insertLostEdit(ctx context.Context, g *catalog.RuleGroup) erro
 		return nil
 	}
 	return r.sendGroup(ctx, g, client.EditedAtHeader, fmt.Sprint(g.UpdatedAt), client.SupersededHeader, "true")
+}
+
+// leaveToRestoredRecords tells a tenant's groups which of their owed windows may have had a text that is gone. A backup keeps a text only
+// until its windows have been evaluated, so it has their records instead. Another text would record other series beside those.
+func (r *restore) leaveToRestoredRecords(ctx context.Context, id string) error {
+	if r.here.Versions.Current.WritesV10() {
+		return nil
+	}
+	here, saved := revisionsByName(r.here.Snapshot, id), revisionsByName(r.Catalog, id)
+	for _, item := range slices.Sorted(maps.Keys(here)) {
+		g, until := here[item][0], textIsGoneUntil(here[item], saved[item], r.Began.UnixMilli())
+		if until == 0 || !r.mayBeLostEdit(&catalog.RuleGroup{Tenant: id, UpdatedAt: until}) {
+			continue
+		}
+		path := "/api/v1/rules/skip?" + url.Values{"namespace": {g.Namespace}, "group": {g.Name}}.Encode()
+		if err := sendVerbatim(ctx, r.to.As(id), http.MethodPost, path, nil, client.RestoredUntilHeader, fmt.Sprint(until)); err != nil && client.StatusOf(err) != http.StatusNotFound {
+			return err
+		}
+	}
+	return nil
+}
+
+// revisionsByName returns those of each of a tenant's groups, oldest first.
+func revisionsByName(s catalog.Snapshot, id string) map[catalog.Item][]*catalog.RuleGroup {
+	byName := map[catalog.Item][]*catalog.RuleGroup{}
+	for _, g := range slices.Concat(s.Superseded[id], s.RuleGroups[id]) {
+		byName[catalog.GroupItem(g)] = append(byName[catalog.GroupItem(g)], g)
+	}
+	return byName
+}
+
+// textIsGoneUntil returns the time of the last change of a group that a backup has and the cluster has lost. It is 0 if there is
+// none, or if the backup shows that no other was lost before it.
+func textIsGoneUntil(here, saved []*catalog.RuleGroup, began int64) int64 {
+	isKnown := func(g *catalog.RuleGroup) bool {
+		return slices.ContainsFunc(here, func(h *catalog.RuleGroup) bool { return h.Revision == g.Revision && h.UpdatedAt == g.UpdatedAt })
+	}
+	if len(saved) == 0 { // It had been deleted, unless it is newer than the backup.
+		if here[0].UpdatedAt < began {
+			return began
+		}
+		return 0
+	}
+	last := saved[len(saved)-1]
+	if last.UpdatedAt < here[0].UpdatedAt || isKnown(last) || (len(saved) > 1 && isKnown(saved[len(saved)-2])) {
+		return 0
+	}
+	return last.UpdatedAt
 }

@@ -293,6 +293,9 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	if err := r.goOn(r.restorePager(ctx, t.ID), "the pager of tenant %s", t.ID); err != nil {
 		return err
 	}
+	if err := r.goOn(r.leaveToRestoredRecords(ctx, t.ID), "the times of the lost edits of the rules of tenant %s", t.ID); err != nil {
+		return err
+	}
 	if err := r.restoreRuleGroups(ctx, t.ID); err != nil {
 		return err
 	}

@@ -182,6 +182,9 @@ const EditedAtHeader = "X-Tidemark-Edited-At"
 // SupersededHeader, with that, says that the group has been changed again since, and stays as it is.
 const SupersededHeader = "X-Tidemark-Superseded"
 
+// RestoredUntilHeader comes with a skip from a restore, and has the Unix milliseconds before which that has brought a group's records.
+const RestoredUntilHeader = "X-Tidemark-Restored-Until"
+
 // Verbatim returns the headers that mark a request as a restore's.
 func Verbatim() []string {
 	return []string{"X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true"}

@@ -2,16 +2,19 @@ package ruler
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -117,4 +120,29 @@ func TestARestoredGroupEndsTheSeriesThatItsBackupLeftOpen(t *testing.T) {
 			assert.ElementsMatch(t, map[bool][]string{true: {"new", "sent"}, false: {"new", "old", "sent"}}[isRestored], pods)
 		})
 	}
+}
+
+// The lost text gave the series another label from 100 s on. The backup has its records up to 160 s, and no stale marker for them.
+func TestRecordsThatARestoreBringsAreNotMadeAgainByAnotherText(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`calm 0-400=1` + "\n" + `each{from="sender"} 0-150=0 900-901=0`)
+		w.loadRules(`{record: each, expr: calm}, {alert: Twice, expr: sum(each) > 1}, {alert: Ended, expr: 'absent(each{from="sender"})'}`)
+		w.runTo(100)
+		w.fail("loss", true)
+		w.runTo(200)
+		owed := rulestate.Whole(w.nodes[0].replicas[0].state.Lanes(1)).Next
+		w.store(w.recorded, model.FromStrings(model.MetricName, "each"), owed, math.Float64frombits(value.StaleNaN))
+		for at := owed; at < w.epoch+160_000; at += 10_000 {
+			w.store(w.recorded, model.FromStrings(model.MetricName, "each", "text", "lost"), at, 1)
+		}
+		w.mu.Lock()
+		w.groups[0] = new(*w.groups[0])
+		w.groups[0].RestoredUntil = w.epoch + 170_000
+		w.finishes++
+		w.mu.Unlock()
+		w.fail("loss", false)
+		assert.Empty(t, w.runTo(390))
+		assert.NotContains(t, w.status(), "waits for owed")
+	})
 }

@@ -367,12 +367,12 @@ func (s *step) noteEvaluated(state *rulestate.Group, took time.Duration) {
 }
 
 func (s *step) expiry() rules.Expiry {
-	retention := s.tenant.Settings.Retention()
-	if retention <= 0 {
-		return rules.Expiry{}
+	x := rules.Expiry{RestoredUntil: s.source.RestoredUntil}
+	if retention := s.tenant.Settings.Retention(); retention > 0 {
+		now := s.outlook.Limit + s.tenant.Settings.Lateness().Milliseconds()
+		x.Before, x.OnTime = now-retention.Milliseconds(), s.outlook.Limit-s.wait()-slack.Milliseconds()
 	}
-	now := s.outlook.Limit + s.tenant.Settings.Lateness().Milliseconds()
-	return rules.Expiry{Before: now - retention.Milliseconds(), OnTime: s.outlook.Limit - s.wait() - slack.Milliseconds()}
+	return x
 }
 
 // options returns those for one of the step's queries. A group's rules share one probe, until one of them writes.

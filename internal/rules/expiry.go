@@ -15,10 +15,15 @@ import (
 type Expiry struct {
 	// Before is the time before which points have expired, and OnTime the earliest window that is not late.
 	Before, OnTime int64
+	// RestoredUntil is the time before which the group's records have come from a restore. Recording rules pass over those windows too.
+	RestoredUntil int64
 }
 
 // covers reports whether a rule would miss points in a window that it would have had in time.
 func (x Expiry) covers(r *Rule, window int64) bool {
+	if x.isRestored(r, window) {
+		return true
+	}
 	if x.Before == 0 || window >= x.OnTime || len(r.reads) == 0 {
 		return false
 	}
@@ -28,6 +33,10 @@ func (x Expiry) covers(r *Rule, window int64) bool {
 	}
 	// A rule that reads about as far back as the retention always lacks some points, and must still be evaluated after a short hold.
 	return window-min((back+lookback).Milliseconds(), (x.OnTime-x.Before)/2) < x.Before
+}
+
+func (x Expiry) isRestored(r *Rule, window int64) bool {
+	return r.Recording && window < x.RestoredUntil
 }
 
 // stillFiring returns the alerts that last through an expired window.

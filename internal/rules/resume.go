@@ -73,3 +73,22 @@ func (t *Trial) Resume(series []model.Labels) {
 		t.state.Outputs[string(ls)] = struct{}{}
 	}
 }
+
+// leftOpenByLostText returns the series of a rule's metric whose last point is in one of the windows that the group has passed over.
+// The backup may be from before they were ended, and whatever gave them is gone. The group's last rule of the metric ends them.
+func (w *Window) leftOpenByLostText(ctx context.Context, store Querier, r *Rule) (series []model.Labels, _ error) {
+	namesakes := w.group.RecordersOf(r.Name)
+	if r != namesakes[len(namesakes)-1] {
+		return nil, nil
+	}
+	open, err := (&Rule{Name: r.Name}).OpenBefore(ctx, store, w.state.Next)
+	if isFault(err) {
+		return nil, nil // The metric has too many series for a query.
+	}
+	for _, last := range slices.Sorted(maps.Keys(open)) {
+		if last < w.expiry.RestoredUntil && w.group.WindowFrom(w.state.GroupID(), last) == last {
+			series = append(series, open[last]...)
+		}
+	}
+	return series, err
+}

@@ -182,6 +182,11 @@ func (w *Window) endInherited(ctx context.Context, store Store, r *Rule, result 
 		stored, err = r.LeftOpen(ctx, store, w.state.Next)
 		series = append(series, stored...)
 	}
+	if until := w.expiry.RestoredUntil; err == nil && w.state.Last < until && until <= w.state.Next {
+		var stored []model.Labels
+		stored, err = w.leftOpenByLostText(ctx, store, r)
+		series = append(series, stored...)
+	}
 	if len(series) == 0 || err != nil {
 		return err
 	}

@@ -338,6 +338,9 @@ func size(c rulestate.Change) (n int) {
 }
 
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	if w.expiry.isRestored(r, out.at) {
+		return rulestate.Change{Rule: r.Key}, nil
+	}
 	if w.expiry.covers(r, out.at) {
 		return r.passOver(before, out), nil
 	}

@@ -98,7 +98,7 @@ Rules go by the points that are there. So an alert that began before the recover
 ## What is recorded after a recovery
 
 A recording rule waits in every window that reads a time up to ten minutes after the recovery. A tenant with `skip_owed_windows`, and `rules skip`, give those windows up instead, which leaves a hole until a restore fills it.
-A restore that brings an edit which the recovery had lost dates it to when it was made, so the owed windows get that text. If the group has been changed again since the recovery, that change stays, and counts from its own time.
+A restore that brings an edit which the recovery had lost dates it to when it was made, so the owed windows get that text. Those before it may have had a text that is gone, so they keep what the restore brings and are not recorded again. If the group has been changed again since the recovery, that change stays, and counts from its own time.
 Once the recovery has ended, a deletion that may select a rule's metric gets 503 until that rule has made up the time before the recovery.
 A restore notes a tenant as restored only if all its points in the lists that are set aside were loaded, met another value in the cluster, or are beyond its retention. After one that left some out, ending the recovery takes `--discard`.
 

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -154,8 +154,11 @@ func TestARecordThatIsDeletedAfterARecoveryIsNotRecordedAgain(t *testing.T) {
 	require.Empty(t, m.storedUpTo("orders:each", end))
 }
 
-// ordersGroupAs gives the series of orders:each another label.
+// ordersGroupAs gives the series of orders:each another label, unless that is empty.
 func ordersGroupAs(text string) string {
+	if text == "" {
+		return ordersGroup()
+	}
 	return strings.Replace(ordersGroup(), `"orders:each",`, `"orders:each", labels: {text: `+text+`},`, 1)
 }
 
@@ -217,10 +220,12 @@ func TestALostEditCountsThoughTheGroupHasBeenSavedAgain(t *testing.T) {
 
 func TestEachOfTwoLostEditsCounts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "U115", "the records of the lost time") {
-		return
+	for _, last := range []string{"latest", ""} {
+		t.Run("then "+cmp.Or(last, "back"), func(t *testing.T) {
+			t.Parallel()
+			requireLostEditsCount(t, []string{"later", last}, func(team) {})
+		})
 	}
-	requireLostEditsCount(t, []string{"later", "latest"}, func(team) {})
 }
 
 // The survivor has applied the deletion. The operator repeats it as soon as that is allowed, as the manual says.

@@ -317,6 +317,13 @@ func (a api) skip(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusNotFound, "no rule groups found")
 		return
 	}
+	if until, err := strconv.ParseInt(r.Header.Get(client.RestoredUntilHeader), 10, 64); err == nil {
+		if !rest.IsVerbatim(r) || a.catalog.Versions().Current.WritesV10() {
+			rest.Fail(w, http.StatusBadRequest, "only a restore may say that it has brought a group's records, once the upgrade is finalized")
+			return
+		}
+		skip.Until, skip.Restored = min(until, skip.Until), true
+	}
 	rest.Describe(r, "namespace", skip.Namespace, "group", skip.Name)
 	accepted(w, a.catalog.SkipRuleWindows(r.Context(), skip))
 }

@@ -142,6 +142,9 @@ type RuleGroup struct {
 	EndedAt int64  `json:"ended_at,omitempty"`
 	// SkippedUntil is the time up to which someone has given up the windows that the group's rules owe, or 0.
 	SkippedUntil int64 `json:"skipped_until,omitempty"`
+	// RestoredUntil, from cluster version 11, is the time before which a restore has brought the group's records. Its recording
+	// rules pass over those windows, since they may have had a text that the cluster has lost.
+	RestoredUntil int64 `json:"restored_until,omitempty"`
 	// Anchor, from cluster version 11, is rules.Group's. A change without one keeps the group's.
 	Anchor int64 `json:"anchor,omitempty"`
 }

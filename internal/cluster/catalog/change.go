@@ -469,7 +469,7 @@ func (s *state) putGroup(g RuleGroup) error {
 		g.Owner = old.Owner
 		g.Created = old.Created
 		g.CreatedAt = old.CreatedAt
-		g.SkippedUntil = old.SkippedUntil
+		g.SkippedUntil, g.RestoredUntil = old.SkippedUntil, old.RestoredUntil
 		g.Anchor = cmp.Or(g.Anchor, old.Anchor)
 	} else {
 		partitions := t.Layout.Partitions()

@@ -14,6 +14,8 @@ type SkipWindows struct {
 	Namespace string `json:"namespace"`
 	Name      string `json:"name,omitempty"`
 	Until     int64  `json:"until"`
+	// Restored, from cluster version 11, raises their RestoredUntil instead.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Matches reports whether the skip is for one of its tenant's groups.
@@ -44,7 +46,12 @@ func (s *state) withSkip(revisions []*RuleGroup, c SkipWindows) []*RuleGroup {
 			continue
 		}
 		g := new(*old)
-		g.SkippedUntil, revisions[i], s.RulesVersion = c.Until, g, s.Version
+		if c.Restored {
+			g.RestoredUntil = max(g.RestoredUntil, c.Until)
+		} else {
+			g.SkippedUntil = c.Until
+		}
+		revisions[i], s.RulesVersion = g, s.Version
 		if !g.Superseded() {
 			s.groupsByOwner[g.Owner] = append(without(s.groupsByOwner[g.Owner], old), g)
 		}
