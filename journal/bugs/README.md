@@ -123,7 +123,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U112: a value that differed kept a recovery open](u112-a-differing-value-kept-a-recovery-open.md)
 - [U113: a recovery stayed open unseen](u113-a-recovery-stayed-open-unseen.md)
 - [U114: a group that was saved again doubled the lost time](u114-a-group-saved-again-doubled-the-lost-time.md)
-- [U115: two lost edits of a group can double some records **(open)**](u115-two-lost-edits-double-some-records.md)
+- [U115: two lost edits of a group doubled some records](u115-two-lost-edits-double-some-records.md)
 - [U1500: after a recovery, rules record the deleted points that a backup has brought back](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 
