@@ -1,6 +1,6 @@
 # How do all series of a target get the same half?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but the proofs of a missed scrape and the fetching of a whole target [have been replaced](a-pair-keeps-its-pace.md).
 
 **Problem.** Each series [chose its half](one-whole-half.md) by its own timestamps, and guessed its interval from them. So a reload mixed the halves ([T628](bugs/t628-a-healthy-pair-counts-twice-near-a-new-interval.md)), a node without a target's other series showed both sides of a changed label ([T730](bugs/t730-a-change-of-label-without-witnesses.md)), and a half that was late for some series had a rule compare two scrapes ([A12](bugs/a12-uneven-or-late-halves-of-a-pair.md)).
 

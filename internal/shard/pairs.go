@@ -30,8 +30,8 @@ type pairs struct {
 	starts []int32
 	// hasSeveralSenders is false if all the series have one rank.
 	hasSeveralSenders bool
-	// witnesses makes its cache when that is first needed.
-	witnesses func() *witnessCache
+	// witnesses makes them when they are first needed.
+	witnesses func() *Witnesses
 }
 
 // pairing is a finder's buffers for joining pairs.
@@ -131,7 +131,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		slices.SortFunc(own, func(a, b int32) int { return cmp.Compare(f.incarnations[a].id.Rank(), f.incarnations[b].id.Rank()) })
 		f.series[n] = own[0]
 	}
-	set.pairs = &pairs{starts: starts, witnesses: sync.OnceValue(newWitnessCache)}
+	set.pairs = &pairs{starts: starts, witnesses: sync.OnceValue(set.newWitnesses)}
 	set.pairs.hasSeveralSenders = slices.ContainsFunc(halves, func(h int32) bool { return f.incarnations[h].id.Rank() != f.incarnations[halves[0]].id.Rank() })
 	for i, history := range histories {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withHistory(halves, history)}

@@ -17,25 +17,26 @@ import (
 )
 
 // Package pair must know when each half has reached the target of a series that begins or ends. This file finds that out
-// from the target's other series, its *witnesses*: up, or for an instant selector a few that have lived long. Those on this
-// node usually do, and otherwise the selection's Neighbours fetch more.
+// from the target's other series, its *witnesses*: up, or for an instant selector a few that have lived long, or else the
+// series' siblings. Those on this node usually do, and otherwise the selection's Neighbours fetch more.
 
 // Neighbours gives a Set the series of its targets that lie in other partitions.
 type Neighbours interface {
 	// Here returns the tenant's partitions that may be read on this node.
 	Here() []model.Partition
-	// Elsewhere returns witnesses from the others, for a series in some partition. Its error is that of the read.
-	Elsewhere(model.Partition, WitnessSearch) ([]pair.Witness, error)
-	// NoteUnreadable has Elsewhere ask for the partitions here too, since this node has failed to read witnesses in them.
+	// Fetch returns witnesses for a series in some partition: a target's up from the partitions near it that are not Here, and
+	// any other metric from all. Its error is that of the read.
+	Fetch(model.Partition, WitnessSearch) ([]pair.Witness, error)
+	// NoteUnreadable has Fetch ask for the partitions here too, since this node has failed to read witnesses in them.
 	NoteUnreadable()
 }
 
 // A WitnessSearch names a target's witnesses in a span of time.
 type WitnessSearch struct {
 	pair.Target
-	MinT, MaxT int64
-	// OnlyUp leaves out the target's other series.
-	OnlyUp bool
+	pair.Span
+	// Metric, unless it is empty, leaves out the target's others.
+	Metric string
 }
 
 const (
@@ -45,35 +46,32 @@ const (
 	mostWitnesses, mostCandidates, entriesKept, sightingsKept = 16, 50_000, 4096, 300_000
 )
 
-// A reach says how far a search for witnesses has gone.
-type reach uint8
-
-const (
-	here reach = iota
-	upElsewhere
-	allElsewhere
-)
-
-// A searchSoFar names the witnesses that a search has found within some reach.
+// A searchSoFar names the witnesses that a search has found on this node, and by fetching some metrics.
 type searchSoFar struct {
 	WitnessSearch
-	reach reach
+	fetched [2]string
 }
 
-// A testimony names some of a target's witnesses: for each period its start, the reach, their number, and their indexes.
+// A testimony names some of a target's witnesses: for each period its start, the metrics fetched, their number, and their indexes.
 type testimony struct {
 	pair.Target
 	witnesses string
 }
 
-// witnessCache spares the series of one target a search each, and working out who speaks.
-type witnessCache struct {
-	found   *sightingCache[searchSoFar, []pair.Witness]
-	scrapes *sightingCache[testimony, pair.Scrapes]
+// Witnesses tells the pairs of one selection of their targets. It spares the series of one target a search each, and working
+// out who speaks. It is safe for concurrent use.
+type Witnesses struct {
+	// set is nil where no partition is at hand, and neighbours where no other is known.
+	set        *Set
+	neighbours Neighbours
+	found      *sightingCache[searchSoFar, []pair.Witness]
+	scrapes    *sightingCache[testimony, pair.Scrapes]
 }
 
-func newWitnessCache() *witnessCache {
-	return &witnessCache{
+// NewWitnesses returns the Witnesses for pairs that have been fetched.
+func NewWitnesses(n Neighbours) *Witnesses {
+	return &Witnesses{
+		neighbours: n,
 		found: newSightingCache[searchSoFar](func(found []pair.Witness) (sightings int) {
 			for _, w := range found {
 				sightings += len(w.Seen)
@@ -82,6 +80,12 @@ func newWitnessCache() *witnessCache {
 		}),
 		scrapes: newSightingCache[testimony](func(s pair.Scrapes) int { return s.Len() }),
 	}
+}
+
+func (set *Set) newWitnesses() *Witnesses {
+	w := NewWitnesses(set.f.sel.Neighbours)
+	w.set = set
+	return w
 }
 
 // A sightingCache holds values of up to sightingsKept sightings in all.
@@ -129,50 +133,66 @@ func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair
 	if err != nil {
 		return nil, err
 	}
-	var periods []int64
-	for _, t := range p.Changes(set.f.shards[set.latest(i).part].minT) {
-		periods = append(periods, t-t%witnessPeriod)
+	if changes := p.Changes(set.f.shards[set.latest(i).part].minT); len(changes) > 0 {
+		err = set.pairs.witnesses().TellScrapes(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, changes)
 	}
-	if len(periods) == 0 {
-		return p, nil
-	}
-	l := set.Labels(i, nil)
-	target := pair.TargetOf(l)
-	if target.Instance == "" {
-		return p, nil // No Prometheus server has scraped it.
-	}
-	var hearings []hearing
-	isAlone := true
-	slices.Sort(periods)
-	var failure error
-	for _, from := range slices.Compact(periods) {
-		// A change needs some history on either side.
-		h, err := set.hear(ctx, i, p, l, WitnessSearch{Target: target, MinT: from - pair.History, MaxT: from + witnessPeriod + pair.History})
-		failure = cmp.Or(failure, err) // The Neighbours hear of every period at once.
-		hearings, isAlone = append(hearings, h), isAlone && p.IsAlone(h.found)
-	}
-	if failure == nil && !isAlone {
-		p.SetScrapes(set.scrapesFor(p, hearings))
-	}
-	return p, failure
+	return p, err
 }
 
 // ReadWindows is ReadPair for the windows of a range function, and for a series that MayHaveAPartner.
 func (set *Set) ReadWindows(ctx context.Context, i int, f pair.Function, buffer *Samples) (*pair.Pair, error) {
 	p, err := set.ReadPair(ctx, i, buffer)
-	if err != nil || !p.NeedsLead(set.f.shards[set.latest(i).part].minT, f) {
-		return p, err
-	}
-	l, asked := set.Labels(i, nil), &set.f.sel
-	search := WitnessSearch{Target: pair.TargetOf(l), MinT: pair.Before(asked.MinT, pair.History), MaxT: asked.MaxT, OnlyUp: true}
-	if search.Instance == "" {
-		return p, nil
-	}
-	h, err := set.hear(ctx, i, p, l, search)
-	if err == nil && !p.IsAlone(h.found) {
-		p.Follow(h.found, h.own)
+	if err == nil && p.NeedsLead(set.f.shards[set.latest(i).part].minT, f) {
+		asked := pair.Span{MinT: set.f.sel.MinT, MaxT: set.f.sel.MaxT}
+		err = set.pairs.witnesses().TellLead(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, asked)
 	}
 	return p, err
+}
+
+// A Subject is a series that needs witnesses.
+type Subject struct {
+	*pair.Pair
+	Labels    model.Labels
+	Partition model.Partition
+}
+
+func (s Subject) metric() string { return string(s.Labels.Get(model.MetricName)) }
+
+// TellScrapes tells a series of its target's scrapes around its pair.Pair.Changes.
+func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64) (failure error) {
+	var periods []int64
+	for _, t := range changes {
+		periods = append(periods, t-t%witnessPeriod)
+	}
+	slices.Sort(periods)
+	var hearings []hearing
+	target, isAlone := pair.TargetOf(s.Labels), true
+	for _, from := range slices.Compact(periods) {
+		// A change needs some history on either side.
+		h, err := w.hear(ctx, s, WitnessSearch{Target: target, Span: pair.Span{MinT: from - 2*pair.History, MaxT: from + witnessPeriod + pair.History}})
+		failure = cmp.Or(failure, err) // The Neighbours hear of every period at once.
+		hearings, isAlone = append(hearings, h), isAlone && s.IsAlone(h.found)
+	}
+	if failure != nil || isAlone {
+		return failure
+	}
+	s.SetScrapes(w.scrapesFor(s, hearings))
+	for _, span := range s.TakeoversNear(changes) {
+		siblings, err := w.fetch(s, WitnessSearch{target, span, s.metric()})
+		failure = cmp.Or(failure, err)
+		s.Hold(span, siblings)
+	}
+	return failure
+}
+
+// TellLead gives a series that pair.Pair.NeedsLead its lead in a span.
+func (w *Witnesses) TellLead(ctx context.Context, s Subject, span pair.Span) error {
+	span.MinT = pair.Before(span.MinT, pair.History)
+	h, err := w.hear(ctx, s, WitnessSearch{pair.TargetOf(s.Labels), span, pair.UpMetric})
+	if err == nil && !s.IsAlone(h.found) {
+		s.Follow(h.found, h.own)
+	}
+	return err
 }
 
 // A hearing has the witnesses that a search has found, and the indexes of those that belong to one series' target.
@@ -182,70 +202,95 @@ type hearing struct {
 	own   []int
 }
 
-// hear searches for the witnesses of series i, no further than it must.
-func (set *Set) hear(ctx context.Context, i int, p *pair.Pair, l model.Labels, search WitnessSearch) (hearing, error) {
-	cache, h := set.pairs.witnesses().found, hearing{searchSoFar: searchSoFar{WitnessSearch: search}}
-	for ; ; h.reach++ {
-		found, ok := cache.Get(h.searchSoFar)
+func (h hearing) hasUp() bool {
+	return slices.ContainsFunc(h.own, func(i int) bool { return h.found[i].IsUp() })
+}
+
+// hear searches for a series' witnesses, no further than it must: on this node, then for up, and then for its siblings.
+func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (h hearing, _ error) {
+	h.WitnessSearch = search
+	isScraped := search.Instance != "" // Otherwise no up has its labels.
+	for step := range len(h.fetched) + 1 {
+		switch {
+		case step < 2 && !isScraped:
+			continue
+		case step == 1:
+			h.fetched[0] = pair.UpMetric
+		case step == 2 && search.Metric != "":
+			return h, nil
+		case step == 2:
+			h.fetched[1] = s.metric()
+		}
+		found, ok := w.found.Get(h.searchSoFar)
 		if !ok {
-			more, err := set.searchWithin(ctx, set.Partition(i), h.searchSoFar)
+			var err error
+			if step == 0 {
+				found, err = w.searchHere(ctx, search)
+			} else {
+				found, err = w.fetch(s, WitnessSearch{search.Target, search.Span, h.fetched[step-1]})
+			}
 			if err != nil {
 				return h, err
 			}
-			found = slices.Concat(h.found, more)
-			cache.keep(h.searchSoFar, found)
+			found = slices.Concat(h.found, found)
+			w.found.keep(h.searchSoFar, found)
 		}
-		h.found, h.own = found, p.OwnWitnesses(found, l, search.MinT, search.MaxT)
-		hasUp := slices.ContainsFunc(h.own, func(i int) bool { return found[i].IsUp() })
-		// Only a small target is fetched whole.
-		isSmall := !search.OnlyUp && len(found) < mostWitnesses && !slices.ContainsFunc(found, pair.Witness.IsUp)
-		if hasUp || len(h.own) >= mostWitnesses || set.f.sel.Neighbours == nil || h.reach == allElsewhere || (h.reach == upElsewhere && !isSmall) {
-			return h, nil
+		h.found, h.own = found, s.OwnWitnesses(found, s.Labels, search.MinT, search.MaxT)
+		if h.hasUp() || len(h.own) >= mostWitnesses {
+			break
 		}
 	}
+	return h, nil
 }
 
-// searchWithin returns the witnesses that a reach adds. Those that this node cannot read are left to the next reach. The query
-// does not ask for those series, so it does not fail for them.
-func (set *Set) searchWithin(ctx context.Context, of model.Partition, s searchSoFar) (found []pair.Witness, err error) {
-	if s.reach != here {
-		s.OnlyUp = s.reach == upElsewhere
-		return set.f.sel.Neighbours.Elsewhere(of, s.WitnessSearch)
+func (w *Witnesses) fetch(s Subject, search WitnessSearch) ([]pair.Witness, error) {
+	if w.neighbours == nil {
+		return nil, nil
 	}
-	sel := set.selectionOfWitnesses()
+	return w.neighbours.Fetch(s.Partition, search)
+}
+
+// searchHere leaves the witnesses that this node cannot read to be fetched. The query does not ask for those series, so it
+// does not fail for them.
+func (w *Witnesses) searchHere(ctx context.Context, s WitnessSearch) (found []pair.Witness, err error) {
+	if w.set == nil {
+		return nil, nil
+	}
+	sel := w.set.selectionOfWitnesses()
 	sel.MinT, sel.MaxT = s.MinT, s.MaxT
 	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, s.Job), equalMatcher(pair.InstanceLabel, s.Instance))
 	sel.Matchers = append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric))
-	if found, err = set.store.readWitnesses(ctx, sel); err == nil && len(found) == 0 && !s.OnlyUp {
+	if found, err = w.set.store.readWitnesses(ctx, sel); err == nil && len(found) == 0 && s.Metric == "" {
 		sel.Matchers = ofTarget
-		found, err = set.store.readWitnesses(ctx, sel)
+		found, err = w.set.store.readWitnesses(ctx, sel)
 	}
-	if _, isUnreadable := errors.AsType[*Unreadable](err); isUnreadable && set.f.sel.Neighbours != nil {
-		set.f.sel.Neighbours.NoteUnreadable()
+	if _, isUnreadable := errors.AsType[*Unreadable](err); isUnreadable && w.neighbours != nil {
+		w.neighbours.NoteUnreadable()
 	}
 	return found, ctx.Err()
 }
 
 // scrapesFor returns the scrapes that a series and its witnesses show. It seldom adds any to theirs, which are shared.
-func (set *Set) scrapesFor(p *pair.Pair, hearings []hearing) pair.Scrapes {
+func (w *Witnesses) scrapesFor(s Subject, hearings []hearing) pair.Scrapes {
 	var name []byte
 	var seen [][]pair.Sighting
 	for _, h := range hearings {
-		name = codec.AppendVarints(name, h.MinT, int64(h.reach), int64(len(h.own)))
+		name = codec.AppendString(codec.AppendString(name, h.fetched[0]), h.fetched[1])
+		name = codec.AppendVarints(name, h.MinT, int64(len(h.own)))
 		for _, i := range h.own {
 			name, seen = codec.AppendCount(name, i), append(seen, h.found[i].Seen)
 		}
 	}
-	cache, key := set.pairs.witnesses().scrapes, testimony{hearings[0].Target, string(name)}
-	shared, ok := cache.Get(key)
+	key := testimony{hearings[0].Target, string(name)}
+	shared, ok := w.scrapes.Get(key)
 	if !ok {
 		shared = pair.ScrapesOf(slices.Concat(seen...))
-		cache.keep(key, shared)
+		w.scrapes.keep(key, shared)
 	}
 	ofWitnesses := len(seen)
 	for _, h := range hearings {
-		if !shared.Cover(p, h.MinT, h.MaxT) {
-			seen = append(seen, p.Sightings(h.MinT, h.MaxT))
+		if more := shared.Lacks(s.Pair, h.MinT, h.MaxT, h.hasUp()); len(more) > 0 {
+			seen = append(seen, more)
 		}
 	}
 	if len(seen) == ofWitnesses {
@@ -298,7 +343,7 @@ func (set *Set) bestWitnesses() (best []int) {
 	var candidates []candidate
 	var l model.Labels
 	for i := range set.Len() {
-		if l = set.Labels(i, l); ShowsASuccessfulScrape(l.Get(model.MetricName)) {
+		if l = set.Labels(i, l); showsASuccessfulScrape(l.Get(model.MetricName)) {
 			first, last := set.latest(i).lifetime.Bounds()
 			candidates = append(candidates, candidate{i, len(l), min(last, set.f.sel.MaxT) - max(first, set.f.sel.MinT)})
 		}
@@ -312,7 +357,7 @@ func (set *Set) bestWitnesses() (best []int) {
 	return best
 }
 
-// ShowsASuccessfulScrape is false for the metrics that Prometheus also writes when a scrape fails, and for those of its rules.
-func ShowsASuccessfulScrape(metric []byte) bool {
+// showsASuccessfulScrape is false for the metrics that Prometheus also writes when a scrape fails, and for those of its rules.
+func showsASuccessfulScrape(metric []byte) bool {
 	return !bytes.HasPrefix(metric, []byte("scrape_")) && !bytes.HasPrefix(metric, []byte("ALERTS")) && !bytes.ContainsRune(metric, ':')
 }

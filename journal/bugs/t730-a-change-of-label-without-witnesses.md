@@ -2,13 +2,17 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
+Harm: Lost pages
 
-**This bug is open.** It is what the fix of [T201](t201-a-pair-shows-both-labels.md) has left, and its author found it by reading that fix. Several of its cases were first called limits, which [the second reader](t201-a-pair-shows-both-labels.md#the-second-readers-verdict) rejected.
+**This bug is open in part.** It is what the fix of [T201](t201-a-pair-shows-both-labels.md) has left, and its author found it by reading that fix. Several of its cases were first called limits, which [the second reader](t201-a-pair-shows-both-labels.md#the-second-readers-verdict) rejected.
 
 ## Known issue
 
-When a target changes a label, a pair can show the old series beside the new for up to a scrape interval, so a join can fail and a count can page. This happens to a target of over 256 series whose `up` is not sent, in a read that reaches across a resharding. So it does to one that is scraped less often than every 135 s, stamps its own points, or has no `instance`, and to one whose label changes in two scrapes running just as a half fails. It can in a tenant with more than the default number of partitions, if the target's `up` is in a far one, and in a rule while no replica can read that `up`. Give such alerts a `for` of more than one interval. Also, a series that begins just as the preferred half fails is shown an interval later than by the other half, and if it lasts for several scrapes, for that much less time. So its page is late, or lost if it barely outlasts its `for`.
+A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`. Also, if one metric of a target has over 256 series, a change of label can show the old series beside the new for up to an interval. That takes a target whose `up` is not sent or cannot be read, or a label that changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval.
+
+## How it was first known
+
+When a target changed a label, a pair could show the old series beside the new. That happened to a target of over 256 series without `up` across a resharding, and to one that was scraped less often than every 135 s, stamped its own points, or had no `instance`. So it did if the label changed in two scrapes running just as a half failed, or if `up` was in a far partition or could not be read.
 
 ## The cause
 
@@ -42,13 +46,11 @@ An outside test of the fixes to pairs and SDK gaps read the histories. They hold
 
 A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-without-up), or the whole of a small target that has none. `TestANodeWithOnlyOneOfATargetsSeriesShowsAChangeOfLabelOnce` shows that. So does the coordinator near a resharding.
 
-A label that changes in two scrapes running at a takeover has no fix yet. The owed series and the one that replaces it cannot both be shown for an interval unless the second begins late, and it cannot know of the first from `up`. Delaying every change of the takeover's scrape only moves the fault one scrape on. Not showing the owed series brings back T824. These are by reasoning.
-
-A longer history for slow targets has not been tried, nor has another way to match points with their scrapes.
+The other ways to show both series are [mended by a series' siblings](../a-pair-keeps-its-pace.md#a-change-of-label), for a metric of up to 256 series in a target. The tests are `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries`, `TestAPairShowsEveryRoleAndOneAtATimeThoughItsPreferredHalfDies`, `TestAChangeOfLabelIsShownOnceWhateverTheTarget` and `TestAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer`. An `up` that is far or unreadable takes the path of one that is not sent, and has no test of its own.
 
 ## The test
 
-`TestALabelThatChangesTwiceAtATakeoverShowsOneSeries` is marked as expected to fail. The other cases have no test.
+`TestASeriesThatBeginsAtATakeoverIsShownForAsLongAsByOneServer` is marked as expected to fail. The metric of over 256 series has no test.
 
 ## Whether it has a fix
 

@@ -2,11 +2,9 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+The fix of [T628](t628-a-healthy-pair-counts-twice-near-a-new-interval.md) brought it, and the last release does not have it.
 
-**This bug is open in part.** The fix of [T628](t628-a-healthy-pair-counts-twice-near-a-new-interval.md) brought it, and the last release does not have it.
-
-## Known issue
+## What was wrong
 
 If one half of a pair stops just as the other returns, `count_over_time` and its like lack one scrape for up to an interval and a half. They lack it for half an interval if both halves have been away in the range, and the one that stops has been scraping unevenly.
 
@@ -14,10 +12,15 @@ If one half of a pair stops just as the other returns, `count_over_time` and its
 
 Halves are joined only on proof of a missed scrape. A half that has sent one point after a long gap may have got a longer `scrape_interval`, which the other is then getting too. And a busy half may only be late.
 
-## What has been fixed
+## The fix
 
-It showed in every rolling restart. Now a punctual half that is overdue gives way at once to one that has been away and is back at its pace. `TestACountStaysWholeAsTheSecondHalfRestarts` shows that, and [the design's page](../a-targets-half.md#an-outside-test) has the numbers.
+A half that comes back [counts as keeping the pace](../a-pair-keeps-its-pace.md) until its next scrape is due, if the other went on for over 45 s without it. `TestACountStaysWholeAsOneHalfGoesJustAsTheOtherReturns` passes unchanged, and so do the tests of T628.
 
-## The test
+## Two histories
 
-`TestACountStaysWholeAsOneHalfGoesJustAsTheOtherReturns` is marked as expected to fail.
+In two cases the window still has one real server's points, which lack a scrape. They are among [the limits of a pair](../../docs/guarantees.md#limits-of-a-pair). No second reader has checked them yet.
+
+| The points at 618 s | One history | The other |
+|---|---|---|
+| a has 570, 585 and 615. b has 572, 587 and 602 | a skipped a scrape and b has died. The window must have 602 and 615 | The interval is 30 s now. Neither has missed a scrape, and the window must be one half's |
+| a has just come, with 600 and 615. b, which is busy, has 571.5, 585.2 and 602 | b has died. The window must have 615 | b's scrape is two seconds late, so b is whole |

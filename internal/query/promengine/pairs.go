@@ -37,8 +37,8 @@ func choosingHalves(usual promql.FunctionCall, arg int, named pair.Function) pro
 			return usual(vectors, in, args, helper)
 		}
 		function := named
-		if isDelta(in[0]) {
-			function = pair.Function{} // The points are added up.
+		if isDelta(in[0]) && named.IsOfSteps() {
+			function = pair.FunctionNamed("sum_over_time") // The points are added up.
 		}
 		chosen, err := set.choose(matrix, helper, function)
 		if err != nil {

@@ -16,7 +16,7 @@ import (
 // A target's series are spread over two partitions, or more if they differ in a label such as pod, and a node may hold only one.
 // A series that finds too few witnesses here is put off. One request then fetches those of all such series.
 
-// mostDistance is how far from a series' partition, in the tenant's order, its witnesses are sought. That takes in all of
+// mostDistance is how far from a series' partition, in the tenant's order, its up is sought. That takes in all of
 // a tenant of the default size, and keeps the nodes of a large one from each calling every other.
 const mostDistance = 4
 
@@ -26,13 +26,15 @@ var errPutOff = errors.New("the series needs witnesses from other nodes")
 type neighbours struct {
 	x    *execution
 	task *Task
+	// hasNoShard is set on a coordinator, which knows neither partitions here nor those of its series.
+	hasNoShard bool
 
 	once sync.Once
 	here []model.Partition
 	// unreadable says that those must be asked for as if they were elsewhere.
 	unreadable atomic.Bool
 
-	// fetched changes only between two passes over the series. It has what was fetched for each search's target.
+	// fetched changes only between two passes over the series. It has what was fetched of each search's family.
 	fetched map[shard.WitnessSearch][]pair.Witness
 
 	mu sync.Mutex
@@ -60,8 +62,8 @@ func (n *neighbours) Here() []model.Partition {
 // NoteUnreadable implements shard.Neighbours.
 func (n *neighbours) NoteUnreadable() { n.unreadable.Store(true) }
 
-// Elsewhere implements shard.Neighbours.
-func (n *neighbours) Elsewhere(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
+// Fetch implements shard.Neighbours.
+func (n *neighbours) Fetch(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
 	if all, ok := n.fetched[search]; ok {
 		for _, w := range all {
 			found = append(found, w.Between(search.MinT, search.MaxT))
@@ -73,11 +75,13 @@ func (n *neighbours) Elsewhere(p model.Partition, search shard.WitnessSearch) (f
 	if n.near == nil {
 		n.near, n.searches = map[model.Partition][]model.Partition{}, map[shard.WitnessSearch]bool{}
 	}
-	if _, ok := n.near[p]; !ok {
-		n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
-	}
-	if len(n.near[p]) == 0 && !n.unreadable.Load() {
-		return nil, nil
+	if search.Metric == pair.UpMetric && !n.hasNoShard {
+		if _, ok := n.near[p]; !ok {
+			n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
+		}
+		if len(n.near[p]) == 0 && !n.unreadable.Load() {
+			return nil, nil
+		}
 	}
 	n.searches[search] = true
 	return nil, errPutOff
@@ -93,32 +97,41 @@ func (n *neighbours) putOffSeries(i int) error {
 
 // fetch fetches what the series that were put off have asked for, and returns those series.
 func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
+	series, n.putOff = n.putOff, nil
+	slices.Sort(series)
+	return series, OffCore(ctx, n.fetchSearches)
+}
+
+// fetchSearches makes one request for the targets' ups, and one for the series' siblings.
+func (n *neighbours) fetchSearches(ctx context.Context) error {
+	if n.fetched == nil {
+		n.fetched = map[shard.WitnessSearch][]pair.Witness{}
+	}
+	for _, ofUp := range []bool{true, false} {
+		searches := slices.DeleteFunc(slices.Collect(maps.Keys(n.searches)), func(s shard.WitnessSearch) bool { return (s.Metric == pair.UpMetric) != ofUp })
+		if len(searches) == 0 {
+			continue
+		}
+		partitions := n.x.tenant.Layout.Partitions()
+		if ofUp && !n.hasNoShard {
+			partitions = n.nearPartitions()
+		}
+		found, err := n.x.fetchWitnesses(ctx, n.task, partitions, searches)
+		if err != nil {
+			return err
+		}
+		for _, s := range searches {
+			n.fetched[s] = found[family{s.Target, s.Metric}]
+		}
+	}
+	n.near, n.searches = nil, nil
+	return nil
+}
+
+func (n *neighbours) nearPartitions() []model.Partition {
 	partitions := slices.Concat(slices.Collect(maps.Values(n.near))...)
 	if n.unreadable.Load() {
 		partitions = append(partitions, n.Here()...)
 	}
-	partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
-	if n.fetched == nil {
-		n.fetched = map[shard.WitnessSearch][]pair.Witness{}
-	}
-	for _, onlyUp := range []bool{true, false} {
-		searches := slices.DeleteFunc(slices.Collect(maps.Keys(n.searches)), func(s shard.WitnessSearch) bool { return s.OnlyUp != onlyUp })
-		if len(searches) == 0 {
-			continue
-		}
-		var byTarget map[pair.Target][]pair.Witness
-		err := OffCore(ctx, func(ctx context.Context) (err error) {
-			byTarget, err = n.x.fetchWitnesses(ctx, n.task, partitions, searches, onlyUp)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range searches {
-			n.fetched[s] = byTarget[s.Target]
-		}
-	}
-	series, n.putOff, n.near = n.putOff, nil, nil
-	slices.Sort(series)
-	return series, nil
+	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }

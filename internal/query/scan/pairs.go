@@ -3,7 +3,6 @@ package scan
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -113,20 +112,18 @@ func (s *Server) ChooseHalves(
 	q.tenant = of
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
-	byTarget, err := x.witnessesOfFetched(ctx, t, halves)
+	tell, err := x.witnessesOfFetched(ctx, t, halves)
 	if err != nil {
 		return nil, nil, err
 	}
-	err = x.eachFetched(ctx, halves, len(byTarget) > 0, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
+	err = x.eachFetched(ctx, halves, tell != nil, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
 		before := len(batch)
-		if s.Pair != nil {
-			switch own := byTarget[pair.TargetOf(l)]; {
-			case own == nil:
-			case t.takesInstants() && len(s.Pair.Changes(t.MinT)) > 0:
-				s.Pair.SetScrapes(pair.ScrapesOf(s.Pair.Testimony(own, l, math.MinInt64, math.MaxInt64)))
-			case t.Kind == Windows && s.Pair.NeedsLead(t.MinT, pair.Function{}) && !s.Pair.IsAlone(own):
-				s.Pair.Follow(own, s.Pair.OwnWitnesses(own, l, math.MinInt64, math.MaxInt64))
+		if s.Pair != nil && tell != nil {
+			if _, err := tell(ctx, l, s.Pair); err != nil {
+				return err
 			}
+		}
+		if s.Pair != nil {
 			batch, err = x.appendPair(ctx, batch, t, l, s)
 		} else {
 			batch = appendWithoutHistory(batch, l, s.Samples, t.MinT, t.MaxT)

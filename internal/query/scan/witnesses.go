@@ -18,83 +18,94 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
-// mostOfASmallTarget bounds the series that are fetched for each target that has no up.
-const mostOfASmallTarget = 256
+// mostSiblings bounds the series that are fetched of one target's metric.
+const mostSiblings = 256
+
+// A family is the series of one target's metric.
+type family struct {
+	pair.Target
+	metric string
+}
 
 // fetchWitnesses fetches from some partitions what some searches for a task's series ask for. The query does not ask for those
 // series, so it does not fail if they cannot be read, but notes their partitions.
-func (x *execution) fetchWitnesses(
-	ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch, onlyUp bool,
-) (map[pair.Target][]pair.Witness, error) {
-	if len(searches) == 0 {
-		return map[pair.Target][]pair.Witness{}, nil
+func (x *execution) fetchWitnesses(ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch) (map[family][]pair.Witness, error) {
+	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{witnessTask(t, x.ReplicaLabel, searches)}}
+	families := map[family]bool{}
+	for _, s := range searches {
+		families[family{s.Target, s.Metric}] = true
 	}
-	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{witnessTask(t, x.ReplicaLabel, searches, onlyUp)}}
-	if !onlyUp {
-		targets := map[pair.Target]bool{}
-		for _, s := range searches {
-			targets[s.Target] = true
-		}
-		q.MaxSeries = int64(mostOfASmallTarget * len(targets))
+	if searches[0].Metric != pair.UpMetric {
+		q.MaxSeries = int64(mostSiblings * len(families))
 	}
 	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
 	x.unwitnessed = append(x.unwitnessed, missing...)
 	if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
-		results = nil // The targets are not small.
+		return nil, nil // The families are too large.
 	} else if err != nil {
 		return nil, err
 	}
-	return x.decodeWitnesses(ctx, results)
-}
-
-// witnessesOfFetched returns the witnesses that the results of a task's AsHalves need. Near a resharding the coordinator
-// chooses between halves, and has no shard in which to look for them.
-func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]byte) (map[pair.Target][]pair.Witness, error) {
-	if !t.takesInstants() && !(t.Kind == Windows && x.FollowsTargets) {
-		return nil, nil
-	}
-	var searches []shard.WitnessSearch
-	err := x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
-		switch target := pair.TargetOf(l); {
-		case s.Pair == nil || target.Instance == "":
-		case t.Kind == Windows && s.Pair.NeedsLead(t.MinT, pair.Function{}):
-			searches = append(searches, shard.WitnessSearch{Target: target, MinT: pair.Before(t.MinT, pair.History), MaxT: t.MaxT})
-		case t.Kind != Windows:
-			if changes := s.Pair.Changes(t.MinT); len(changes) > 0 {
-				searches = append(searches, shard.WitnessSearch{Target: target, MinT: slices.Min(changes) - pair.History, MaxT: slices.Max(changes) + pair.History})
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	found, err := x.fetchWitnesses(ctx, t, x.tenant.Layout.Partitions(), searches, true)
-	if err != nil || t.Kind == Windows {
-		return found, err
-	}
-	searches = slices.DeleteFunc(searches, func(s shard.WitnessSearch) bool { return found[s.Target] != nil })
-	withoutUp, err := x.fetchWitnesses(ctx, t, x.tenant.Layout.Partitions(), searches, false)
-	for _, s := range searches {
-		found[s.Target] = withoutUp[s.Target]
-	}
+	found, err := x.decodeWitnesses(ctx, results, families)
+	maps.DeleteFunc(found, func(f family, all []pair.Witness) bool { return f.metric != pair.UpMetric && len(all) > mostSiblings })
 	return found, err
 }
 
+// A teller tells a fetched pair what it needs to know of its target, and reports whether that was anything.
+type teller func(context.Context, model.Labels, *pair.Pair) (isTold bool, _ error)
+
+// witnessesOfFetched fetches the witnesses that the results of a task's AsHalves need, and returns nil if they need none. Near a
+// resharding the coordinator chooses between halves, and has no shard in which to look for them.
+func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]byte) (teller, error) {
+	if !t.takesInstants() && !(t.Kind == Windows && x.FollowsTargets) {
+		return nil, nil
+	}
+	n := &neighbours{x: x, task: t, hasNoShard: true}
+	witnesses := shard.NewWitnesses(n)
+	tell := func(ctx context.Context, l model.Labels, p *pair.Pair) (bool, error) {
+		s := shard.Subject{Pair: p, Labels: l}
+		if t.Kind == Windows && p.NeedsLead(t.MinT, pair.Function{}) {
+			return true, witnesses.TellLead(ctx, s, pair.Span{MinT: t.MinT, MaxT: t.MaxT})
+		}
+		if changes := p.Changes(t.MinT); t.Kind != Windows && len(changes) > 0 {
+			return true, witnesses.TellScrapes(ctx, s, changes)
+		}
+		return false, nil
+	}
+	for {
+		isNeeded := false
+		err := x.eachFetched(ctx, halves, true, func(ctx context.Context, l model.Labels, s raw.Series) error {
+			if s.Pair == nil {
+				return nil
+			}
+			isTold, err := tell(ctx, l, s.Pair)
+			if isNeeded = isNeeded || isTold; err == errPutOff {
+				return nil
+			}
+			return err
+		})
+		switch {
+		case err != nil || !isNeeded:
+			return nil, err
+		case len(n.searches) == 0:
+			return tell, nil
+		}
+		if err := n.fetchSearches(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // witnessTask returns a task that fetches at least what some searches for a task's series ask for.
-func witnessTask(t *Task, replicaLabel string, searches []shard.WitnessSearch, onlyUp bool) Task {
+func witnessTask(t *Task, replicaLabel string, searches []shard.WitnessSearch) Task {
 	task := Task{Kind: Halves, MinT: math.MaxInt64, MaxT: math.MinInt64}
-	jobs, instances := map[string]bool{}, map[string]bool{}
+	jobs, instances, metrics := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, s := range searches {
-		jobs[s.Job], instances[s.Instance] = true, true
+		jobs[s.Job], instances[s.Instance], metrics[s.Metric] = true, true, true
 		// The history shows whether a witness begins.
 		task.MinT, task.MaxT = min(task.MinT, pair.Before(s.MinT, pair.History)), max(task.MaxT, s.MaxT)
 	}
 	task.Matchers = slices.DeleteFunc(slices.Clone(t.Matchers), func(m *labels.Matcher) bool { return m.Name != replicaLabel })
-	task.Matchers = append(task.Matchers, anyOf(pair.JobLabel, jobs), anyOf(pair.InstanceLabel, instances))
-	if onlyUp {
-		task.Matchers = append(task.Matchers, &labels.Matcher{Type: labels.MatchEqual, Name: model.MetricName, Value: pair.UpMetric})
-	}
+	task.Matchers = append(task.Matchers, anyOf(pair.JobLabel, jobs), anyOf(pair.InstanceLabel, instances), anyOf(model.MetricName, metrics))
 	return task
 }
 
@@ -136,19 +147,20 @@ func (x *execution) eachFetched(
 	})
 }
 
-// decodeWitnesses returns the results of a witnessTask by their targets.
-func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte) (map[pair.Target][]pair.Witness, error) {
+// decodeWitnesses returns some families among the results of a witnessTask.
+func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte, families map[family]bool) (map[family][]pair.Witness, error) {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
-	found := map[pair.Target][]pair.Witness{}
+	found := map[family][]pair.Witness{}
 	if len(halves) == 0 {
 		return found, nil
 	}
 	return found, x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
-		if s.Pair == nil || !shard.ShowsASuccessfulScrape(l.Get(model.MetricName)) {
+		f := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
+		if s.Pair == nil || !families[f] {
 			return nil
 		}
 		w := s.Pair.AsWitness(l, math.MinInt64, math.MaxInt64)
-		found[pair.TargetOf(l)] = append(found[pair.TargetOf(l)], w)
+		found[f] = append(found[f], w)
 		return x.Grow(int64(bytesPerSighting * len(w.Seen)))
 	})
 }

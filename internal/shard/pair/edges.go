@@ -14,7 +14,14 @@ import "slices"
 // if a counter was reset.
 func (w *windows) hasBothEdges(h *half, interval int64) bool {
 	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
-	return first != last && first.time()-w.minT < interval && w.maxT-last.time() < interval && !w.hasReset()
+	end := last.time()
+	for _, o := range w.present {
+		end = max(end, o.measured.T[o.hi-1])
+	}
+	if w.maxT-end < interval {
+		end = w.maxT // Otherwise all halves are overdue, and none has a better edge by much.
+	}
+	return first != last && first.time()-w.minT < interval && end-last.time() < interval && !w.hasReset()
 }
 
 // hasReset reports whether some half's value falls in the window.

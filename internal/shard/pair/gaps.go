@@ -7,8 +7,12 @@ import (
 
 // A gap that is longer than the shortest one near it may be a missed scrape. But the interval may also have changed, or a
 // reload may have moved the half's scrapes, which leaves one short gap. So doubt is enough to prefer another half that has
-// no such gap. But halves are joined, and a rate gets the edges of a takeover, only on *proof* from the other halves' points.
-// See journal/a-targets-half.md.
+// no such gap. But halves are joined, and a rate gets the edges of a takeover, only at a *hole*: an unusual gap since whose
+// start some half has kept the pair's pace. After a slowdown, the half that was reloaded last has none.
+// See journal/a-pair-keeps-its-pace.md.
+
+// reloadsApart is how long one half may go on at the old interval after the other has got a longer one.
+const reloadsApart = 45_000
 
 // spacing is the shortest of the two gaps on either side of a point, as far as the window may know of them.
 func (r ref) spacing() int64 {
@@ -93,76 +97,55 @@ func (p *Pair) isUsual(g gap) bool {
 	return w.fits(g, w.paceAtEnd) || w.fits(g, p.paceAt(g.time()))
 }
 
-// A proof is what shows that a half has missed a scrape in a gap which is not usual.
-type proof bool
-
-const (
-	// byPace needs another half that has kept the pair's pace in the gap.
-	byPace proof = false
-	// byCover is content with others that have let no interval pass in it, if only by taking turns.
-	byCover proof = true
-)
-
-// isProvenHole reports whether the other halves prove that a half has missed a scrape in a gap.
-func (p *Pair) isProvenHole(g gap, by proof) bool {
+// isHole reports whether a half has missed a scrape in a gap.
+func (p *Pair) isHole(g gap) bool {
 	if p.isUsual(g) {
 		return false
 	}
-	w, pace := &p.windows, p.paceAt(g.time())
-	if g.isSkip(pace) {
-		return true
-	}
+	pace, length := p.paceAt(g.time()), g.until-g.time()
+	// A busy server's scrape may yet come. A function of steps loses nothing by another half's edge meanwhile.
+	isOverdue := p.windows.function.ofSteps || length > pace*3/2 || (length >= pace && g.isPunctual(pace))
 	for i := range p.halves {
-		o := &p.halves[i]
-		if o != g.half && p.keepsPace(o, g, pace) {
-			return true
-		}
-		// Halves that miss a scrape or two each, at about the same time, leave a rate no other sign until they go on.
-		if last, ok := o.lastKnown(g.until); ok && by == byCover && last.time() > g.time() && last.hasJustSkipped(pace, w.maxT) {
-			return true
-		}
-	}
-	return by == byCover && p.isCovered(g, pace)
-}
-
-// isSkip reports whether the half has gone on after a gap at the very times that it kept before.
-func (g gap) isSkip(pace int64) bool {
-	if g.at+2 >= g.hi {
-		return false
-	}
-	next := g.measured.T[g.at+2] - g.until
-	around := gaps{min(pace, next), max(pace, next)}
-	return around.areEven() && isAboutAMultiple(g.until-g.time(), pace)
-}
-
-// hasJustSkipped reports whether a point comes two or three intervals after the one before, and the next is not yet due.
-func (r ref) hasJustSkipped(pace, now int64) bool {
-	before, ok := r.previous()
-	return ok && now-r.time() < pace && min(distance(before, r.time()-2*pace), distance(before, r.time()-3*pace)) <= pace/partsOfJitter
-}
-
-// keepsPace reports whether a half has a point in another's gap, with no long gap of its own on either side. Any point there
-// will do if the halves have not been seen to scrape at different times, since their target may have stamped it.
-func (p *Pair) keepsPace(h *half, g gap, pace int64) bool {
-	last, _ := h.lastKnown(g.time())
-	isApart := p.scrapesBetween(h, g.ref)
-	for r := (ref{h, last.at + 1}); r.at < h.hi && r.time() <= g.until; r = r.next() {
-		before, follows := r.previous()
-		if (!isApart || !follows) && (!p.isOfScrapes || p.windows.function.ofSteps) {
-			return true
-		}
-		own, next := pace, p.windows.maxT
-		if follows {
-			own = r.time() - before.time()
-		}
-		if r.at+1 < h.hi {
-			next = r.next().time()
-		}
-		if own = max(own, next-r.time()); own <= pace*3/2 && g.until-g.time() > own*3/2 {
-			return true
+		h := &p.halves[i]
+		for r := (ref{h, countUntil(h.measured.T, g.time())}); r.at < h.hi; r = r.next() {
+			if p.mayBeStampedIn(g, r) || (isOverdue && p.keepsPace(r, g, pace)) {
+				return true
+			}
 		}
 	}
 	return false
+}
+
+// mayBeStampedIn reports whether another half's point in a gap may have been stamped by the target, which keeps no pace.
+func (p *Pair) mayBeStampedIn(g gap, r ref) bool {
+	if r.half == g.half || r.time() > g.until || (p.isOfScrapes && !p.windows.function.ofSteps) {
+		return false
+	}
+	_, follows := r.previous()
+	return !follows || !p.scrapesBetween(r.half, g.ref)
+}
+
+// keepsPace reports whether a point shows that the pair has gone on at its pace since a gap began.
+func (p *Pair) keepsPace(r ref, g gap, pace int64) bool {
+	w := &p.windows
+	before, follows := r.previous()
+	if follows && r.time()-before.time() <= pace*3/2 {
+		return true
+	}
+	// The half has come back, or has slowed down. Its next scrape will tell, and until that is due it has the benefit of the doubt.
+	if r.at+1 < r.hi || w.maxT-r.time() >= pace {
+		return false
+	}
+	switch since := r.time() - g.time(); {
+	case !follows:
+		return true
+	case w.function.isRate():
+		return since <= pace+pace/partsOfJitter || isAboutAMultiple(r.time()-before.time(), pace)
+	default:
+		// A join would add a point, so the half must have been away for longer than reloads are apart.
+		last, ok := g.previous()
+		return since <= pace*3/2 && ok && g.time()-last.time() <= pace*3/2 && g.time()-before.time() > reloadsApart
+	}
 }
 
 // scrapesBetween reports whether a half has a point inside an ordinary gap of another, among the last few before one of
@@ -182,39 +165,26 @@ func (p *Pair) scrapesBetween(h *half, r ref) bool {
 	return false
 }
 
-// isCovered reports whether the other halves have scraped in a gap, and let no interval pass without doing so.
-func (p *Pair) isCovered(g gap, pace int64) bool {
-	pace += pace / partsOfJitter
-	for reached := g.time(); ; {
-		next := reached
-		for i := range p.halves {
-			if r, ok := p.halves[i].lastBetween(reached, min(reached+pace, g.until)); ok && r.half != g.half {
-				next = max(next, r.time())
-			}
-		}
-		if next == reached || g.until-next <= pace {
-			return next > reached
-		}
-		reached = next
-	}
+// isOffAtAnEdge reports whether a half's gap at the window's start or end is of some kind.
+func (p *Pair) isOffAtAnEdge(h *half, isOff func(gap) bool) bool {
+	first := ref{h, h.lo}
+	before, follows := first.previous()
+	return (follows && isOff(gap{before, first.time()})) || isOff(gap{ref{h, h.hi - 1}, p.windows.maxT})
 }
 
-// hasHoleAtAnEdge reports whether a half has a proven hole at the window's start or end.
-func (p *Pair) hasHoleAtAnEdge(h *half, by proof) bool {
-	first, last := ref{h, h.lo}, ref{h, h.hi - 1}
-	if before, ok := first.previous(); ok {
-		return p.isProvenHole(gap{before, first.time()}, by) || p.isProvenHole(gap{last, p.windows.maxT}, by)
-	}
-	return p.wasRunning() || p.windows.beginsLate(h) || p.isProvenHole(gap{last, p.windows.maxT}, by)
+// comesLate reports whether a half has its first known point in the window, and others had begun before.
+func (p *Pair) comesLate(h *half) bool {
+	_, follows := ref{h, h.lo}.previous()
+	return !follows && (p.wasRunning() || p.windows.beginsLate(h))
 }
 
-// hasHoleInside reports whether a half has a proven hole between its points in the window.
-func (p *Pair) hasHoleInside(h *half, by proof) bool {
+// hasHoleInside reports whether a half has a hole between its points in the window.
+func (p *Pair) hasHoleInside(h *half) bool {
 	from, _ := slices.BinarySearch(h.holes, h.lo)
 	to, _ := slices.BinarySearch(h.holes, h.hi-1)
 	return slices.ContainsFunc(h.holes[from:to], func(at int) bool {
 		_, isFilled := p.windows.standIn(ref{h, at})
-		return isFilled && p.isProvenHole(gap{ref{h, at}, h.measured.T[at+1]}, by)
+		return isFilled && p.isHole(gap{ref{h, at}, h.measured.T[at+1]})
 	})
 }
 
@@ -222,30 +192,14 @@ func (p *Pair) hasHoleInside(h *half, by proof) bool {
 // only the edges, unless a counter was reset.
 func (p *Pair) hasNoTakeover() bool {
 	w, h := &p.windows, &p.halves[0]
-	if w.present[0] != h || len(h.late) > 0 || p.hasHoleAtAnEdge(h, byCover) {
+	isOff := p.isHole
+	if !w.function.isRate() {
+		isOff = func(g gap) bool { return !p.isUsual(g) } // A moved edge takes the place of a point, so doubt is enough.
+	}
+	if w.present[0] != h || len(h.late) > 0 || p.comesLate(h) || p.isOffAtAnEdge(h, isOff) {
 		return false
 	}
-	return len(h.holes) == 0 || (w.function.byEdges && h.hi-h.lo > 1 && !w.hasReset()) || !p.hasHoleInside(h, byCover)
-}
-
-// hasHole reports whether a half has a proven hole in the window.
-func (p *Pair) hasHole(h *half, by proof) bool {
-	return p.hasHoleAtAnEdge(h, by) || p.hasHoleInside(h, by)
-}
-
-// isRelieved reports whether a half is overdue at the window's end, and another that has been away has since scraped at the
-// pair's pace. That other would have the window at once if it were whole, so its hole must not make the proof take longer.
-func (p *Pair) isRelieved(h *half, by proof) bool {
-	g := gap{ref{h, h.hi - 1}, p.windows.maxT}
-	pace := p.paceAt(g.time())
-	if g.until-g.time() < pace || p.isUsual(g) || !g.isPunctual(pace) {
-		return false
-	}
-	return slices.ContainsFunc(p.windows.present, func(o *half) bool {
-		last := ref{o, o.hi - 1}
-		before, follows := last.previous()
-		return last.time() > g.time() && follows && last.time()-before.time() <= pace*3/2 && p.hasHole(o, by)
-	})
+	return len(h.holes) == 0 || (w.function.byEdges && h.hi-h.lo > 1 && !w.hasReset()) || !p.hasHoleInside(h)
 }
 
 // isPunctual reports whether a point and the few before it are whole intervals apart. Prometheus stamps its scrapes so unless it is busy.
@@ -264,15 +218,10 @@ func (r ref) isPunctual(pace int64) bool {
 	return true
 }
 
-// findUnproven returns the first half that has no proven hole, or nil. Only a rate is better for a join of halves that
-// take turns, since it does not count its points.
-func (p *Pair) findUnproven(ctx context.Context) (*half, error) {
-	by := byPace
-	if p.windows.function.isRate() {
-		by = byCover
-	}
+// findUnbroken returns the first half that has no hole in the window, or nil.
+func (p *Pair) findUnbroken(ctx context.Context) (*half, error) {
 	for _, h := range p.windows.present {
-		if err := p.windows.spend(ctx); err != nil || !(p.hasHole(h, by) || p.isRelieved(h, by)) {
+		if err := p.windows.spend(ctx); err != nil || !(p.comesLate(h) || p.isOffAtAnEdge(h, p.isHole) || p.hasHoleInside(h)) {
 			return h, err
 		}
 	}

@@ -134,9 +134,9 @@ func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool
 		return !isExcused, noEnd()
 	}
 	endAt, isTrue := p.trueEnd(at)
-	switch until, isOwed := p.owedUntil(at, endAt, newest); {
-	case isTrue && isOwed:
-		return false, pendingEnd{at: endAt, isTrue: true, isOwed: true, owed: p.before(at), owedUntil: until}
+	switch h, isOwed := p.owedAt(at); {
+	case isOwed:
+		return false, pendingEnd{at: h.from, isTrue: true, isOwed: true, owed: p.before(at), owedUntil: h.until}
 	case isTrue && endAt == at.t:
 		return true, noEnd()
 	case isTrue:
@@ -178,9 +178,13 @@ func (p *Pair) excuse(at place, own outcome, newest []place) (overdueAt int64, e
 
 // usualGap is a half's interval, as its points from some time until a place show it.
 func (p *Pair) usualGap(until place, since int64) int64 {
-	times := p.halves[until.half].stored.T
+	return medianGap(p.halves[until.half].stored.T[:until.at+1], since)
+}
+
+// medianGap is that of the last few between some times, from one on.
+func medianGap(times []int64, since int64) int64 {
 	gaps := make([]int64, 0, usualGaps)
-	for i := until.at; i > 0 && times[i-1] >= since && len(gaps) < usualGaps; i-- {
+	for i := len(times) - 1; i > 0 && times[i-1] >= since && len(gaps) < usualGaps; i-- {
 		gaps = append(gaps, times[i]-times[i-1])
 	}
 	if len(gaps) == 0 {
@@ -208,7 +212,7 @@ func (p *Pair) repeatsPreferred(at place, newest []place) bool {
 		// A young series has too few points to show the interval.
 		own, isKnown := p.scrapeOf(at)
 		others, areKnown := p.scrapeOf(other)
-		if areKnown = areKnown && isKnown; (areKnown && p.target.scrapes.isSameScrape(own.place, others.place)) || (!areKnown && p.isSameScrape(at, other)) {
+		if areKnown = areKnown && isKnown && !own.isSlow() && !others.isSlow(); (areKnown && p.target.scrapes.isSameScrape(own.place, others.place)) || (!areKnown && p.isSameScrape(at, other)) {
 			return !p.isUnsettled(other)
 		}
 	}

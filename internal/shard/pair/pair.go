@@ -55,6 +55,8 @@ type Pair struct {
 	report Report
 	halves []half
 	target Scrapes
+	// holds are those of the series and its siblings, and owed its own.
+	holds, owed []hold
 	// lead is as in lead.go. It keeps its memory for a series that has none.
 	lead    *Pair
 	hasLead bool
@@ -102,6 +104,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.report = ReportOf(l)
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
+	p.holds, p.owed = p.holds[:0], p.owed[:0]
 	p.target, p.hasLead, p.changes, p.isOfScrapes = Scrapes{}, false, nil, p.report != NoReport
 	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }

@@ -18,8 +18,8 @@ import (
 //   - What the speaking half reports takes effect at once. Its stale marker ends the series.
 //   - What another half reports waits for the speaking half. If that stays silent about the series, the change takes
 //     effect when it has *settled*: at the reporter's first scrape that speaks, or by which the speaker has had its turn.
-//   - A series that ends while it waits for a speaker that never has its turn is *owed*. It is shown for an interval
-//     from the takeover on, since the speaker might have seen it too, and paged.
+//   - A series that ends while it waits for a speaker that never has its turn is *owed*. See owed.go.
+//   - Every successful scrape of a slow target speaks, and a series that its target stamps ends with the first that says so.
 //
 // See journal/one-half-speaks-for-a-target.md.
 
@@ -44,6 +44,8 @@ type Scrapes struct {
 	scrapes *Pair
 	// spoken has the scrapes that speak for the target. It is empty if nothing is known.
 	spoken []place
+	// takeovers has the times of those that follow another half's.
+	takeovers []int64
 }
 
 // SetSender names the half that was added last, in the same way for all series.
@@ -84,15 +86,14 @@ func (p *Pair) before(at place) place {
 // Instants needs SetScrapes for a History around each.
 func (p *Pair) Changes(minT int64) (times []int64) {
 	s := p.survey()
-	if p.report != NoReport || (s.shortest > slowestFollowed && s.shortest != unknown) {
-		return nil
-	}
-	from := Before(minT, sureHistory)
-	if s.isAllLive && s.longest <= History && !p.beginsFrom(from) {
+	from, isSlow := Before(minT, sureHistory), s.shortest > slowestFollowed && s.shortest != unknown
+	if p.report != NoReport || (s.isAllLive && (isSlow || (s.longest <= History && !p.beginsFrom(from)))) {
 		return nil
 	}
 	for _, seen := range p.changesBetween(from, math.MaxInt64) {
-		times = append(times, seen.T)
+		if seen.Ends || !isSlow {
+			times = append(times, seen.T)
+		}
 	}
 	return times
 }
@@ -130,24 +131,30 @@ func (p *Pair) SetScrapes(s Scrapes) { p.target = s }
 // Len counts the scrapes.
 func (t *Scrapes) Len() int { return t.scrapes.Count(math.MinInt64) }
 
-// Cover reports whether a series' own Sightings between two times would add no scrape.
-func (t *Scrapes) Cover(p *Pair, minT, maxT int64) bool {
+// Lacks returns those of a series' live points between two times that are of no known scrape. If the target's UpMetric is
+// among the witnesses, a point before the last that it knows of has been stamped by the target, and is left out.
+func (t *Scrapes) Lacks(p *Pair, minT, maxT int64, hasUp bool) (more []Sighting) {
 	for rank := range p.halves {
+		h := &p.halves[rank]
 		var known []int64
-		if theirs, ok := t.rankOf(p.halves[rank].sender); ok {
+		if theirs, ok := t.rankOf(h.sender); ok {
 			known = t.scrapes.halves[theirs].stored.T
 		}
-		times, next := p.halves[rank].stored.T, 0
-		for i, until := countBefore(times, minT), countUntil(times, maxT); i < until; i++ {
+		times, from := h.stored.T, minT
+		if last := countUntil(known, maxT) - 1; hasUp && last >= 0 {
+			from = max(from, known[last])
+		}
+		next := countBefore(known, from)
+		for i, until := countBefore(times, from), countUntil(times, maxT); i < until; i++ {
 			for next < len(known) && known[next] < times[i] {
 				next++
 			}
 			if (next == len(known) || known[next] != times[i]) && p.outcome(place{times[i], int32(rank), int32(i)}) == live {
-				return false
+				more = append(more, Sighting{Sender: h.sender, T: times[i]})
 			}
 		}
 	}
-	return true
+	return more
 }
 
 func (t *Scrapes) rankOf(sender uint64) (rank int, ok bool) {
@@ -175,6 +182,9 @@ func ScrapesOf(seen []Sighting) Scrapes {
 	order := t.scrapes.inOrder()
 	for i, at := range order {
 		if i == 0 || t.follows(t.spoken[len(t.spoken)-1], at) {
+			if i > 0 && t.spoken[len(t.spoken)-1].half != at.half {
+				t.takeovers = append(t.takeovers, at.t)
+			}
 			t.spoken = append(t.spoken, at)
 		}
 	}
@@ -191,7 +201,7 @@ func (t *Scrapes) follows(speaker, at place) bool {
 		return true
 	}
 	s := t.scrapeAt(at)
-	if s.interval > slowestFollowed {
+	if s.isSlow() {
 		return true
 	}
 	if at.half > speaker.half {
@@ -206,22 +216,28 @@ type scrape struct {
 	interval int64
 }
 
+func (s scrape) isSlow() bool { return s.interval > slowestFollowed }
+
 // scrapeOf returns the scrape that brought a stored point. There is none if it failed, or if no witness has shown it.
 func (p *Pair) scrapeOf(at place) (_ scrape, ok bool) {
-	if len(p.target.spoken) == 0 {
+	return p.target.find(p.halves[at.half].sender, at.t)
+}
+
+// find returns a sender's scrape at some time.
+func (t *Scrapes) find(sender uint64, at int64) (_ scrape, ok bool) {
+	if len(t.spoken) == 0 {
 		return scrape{}, false
 	}
-	all := p.target.scrapes
-	rank, ok := p.target.rankOf(p.halves[at.half].sender)
+	rank, ok := t.rankOf(sender)
 	if !ok {
 		return scrape{}, false
 	}
-	i, ok := slices.BinarySearch(all.halves[rank].stored.T, at.t)
+	stored := &t.scrapes.halves[rank].stored
+	i, ok := slices.BinarySearch(stored.T, at)
 	if !ok {
 		return scrape{}, false
 	}
-	s := scrape{place{at.t, int32(rank), int32(i)}, int64(all.halves[rank].stored.V[i])}
-	return s, s.interval <= slowestFollowed
+	return scrape{place{at, int32(rank), int32(i)}, int64(stored.V[i])}, true
 }
 
 // scrapeAt gives a half that has yet to show its interval the speaker's.
@@ -266,44 +282,40 @@ func (t *Scrapes) waits(s scrape) bool {
 	return !t.speaks(s.place) && !spokeLast
 }
 
+// settlesAt returns when the end of a series that a scrape reports takes effect.
+func (t *Scrapes) settlesAt(s scrape) int64 {
+	reportedAt := s.t
+	if !t.waits(s) {
+		return reportedAt
+	}
+	// While no half speaks, as when the interval has just been made longer, no other series can take this one's place.
+	overdueAt := max(reportedAt+2*s.interval+deliveryTime, min(t.nextSpoken(reportedAt), reportedAt+History))
+	times := t.scrapes.halves[s.half].stored.T
+	for s.at++; int(s.at) < len(times) && times[s.at] <= overdueAt; s.at++ {
+		if s.t = times[s.at]; t.hasSettled(s, reportedAt) {
+			return s.t
+		}
+	}
+	return overdueAt
+}
+
 // trueEnd returns when a stale marker ends the series, if it came with a successful scrape.
 func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 	s, ok := p.scrapeOf(marker)
-	if !ok || !p.target.waits(s) {
+	if !ok || p.isStampedBefore(marker) {
 		return marker.t, ok
 	}
-	// While no half speaks, as when the interval has just been made longer, no other series can take this one's place.
-	overdueAt := max(marker.t+2*s.interval+deliveryTime, min(p.target.nextSpoken(marker.t), marker.t+History))
-	times := p.target.scrapes.halves[s.half].stored.T
-	for s.at++; int(s.at) < len(times) && times[s.at] <= overdueAt; s.at++ {
-		if s.t = times[s.at]; p.target.hasSettled(s, marker.t) {
-			return s.t, true
-		}
-	}
-	return overdueAt, true
+	return max(p.target.settlesAt(s), heldUntil(p.holds, marker.t)), true
 }
 
-// owedUntil returns until when a series is shown whose marker takes effect at endAt, if the series is owed.
-func (p *Pair) owedUntil(marker place, endAt int64, newest []place) (until int64, isOwed bool) {
-	if marker.at == 0 {
-		return 0, false
+// isStampedBefore reports whether the point before a stale marker has a time of the target's. The series that takes this
+// one's place then waits for no half, since its points are of no scrape either.
+func (p *Pair) isStampedBefore(marker place) bool {
+	if marker.at == 0 || marker.t-p.before(marker).t > History {
+		return false
 	}
-	last := p.before(marker)
-	s, ok := p.scrapeOf(last)
-	if !ok || p.outcome(last) != live || !p.isUnsettled(last) || p.target.lastSpoken(place{t: endAt - 1}).t >= last.t+s.interval/2 {
-		return 0, false
-	}
-	for _, other := range newest {
-		if p.outcome(other) == ended && other.at > 0 {
-			other = p.before(other)
-		}
-		if other.t > last.t-s.interval && p.outcome(other) == live && !p.isUnsettled(other) {
-			return 0, false // That half has shown it.
-		}
-	}
-	// A later step has not read enough history to know that the series began.
-	until = min(endAt+s.interval, last.t+History*3/2)
-	return until, until > endAt
+	_, isOfAScrape := p.scrapeOf(p.before(marker))
+	return !isOfAScrape && p.outcome(p.before(marker)) == live
 }
 
 // isPremature reports whether a live point would show a series that the speaking half has yet to begin, or has just ended.
@@ -322,13 +334,17 @@ func (p *Pair) isPremature(at place, newest []place) bool {
 	return p.isUnsettled(at)
 }
 
-// isUnsettled reports whether a live point is one of a series whose beginning is waiting for the speaking half.
+// isUnsettled reports whether a live point is one of a series whose beginning is waiting for the speaking half, or for an owed series.
 func (p *Pair) isUnsettled(at place) bool {
 	s, ok := p.scrapeOf(at)
-	for first := at; ok && !p.target.hasSettled(s, first.t); first = p.before(first) {
+	for first := at; ok; first = p.before(first) {
+		isHeld, hasSettled := heldUntil(p.holds, first.t) > at.t, p.target.hasSettled(s, first.t)
+		if hasSettled && !isHeld {
+			break
+		}
 		if p.begins(first) {
 			reported, ok := p.scrapeOf(first)
-			return ok && p.target.waits(reported)
+			return ok && (isHeld || p.target.waits(reported))
 		}
 	}
 	return false

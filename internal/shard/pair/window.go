@@ -77,6 +77,8 @@ type Function struct {
 	ofLastStep bool
 	// ofCounter says that it takes a fall for a reset.
 	ofCounter bool
+	// addsUp says that it depends on the number of points.
+	addsUp bool
 }
 
 // IsOfSteps reports whether the function shows what has happened between points.
@@ -91,6 +93,7 @@ func FunctionNamed(name string) Function {
 		byEdges:    name == "rate" || name == "increase" || name == "delta",
 		ofLastStep: name == "irate" || name == "idelta",
 		ofCounter:  name == "rate" || name == "increase" || name == "irate" || name == "resets",
+		addsUp:     name == "count_over_time" || name == "sum_over_time" || name == "avg_over_time",
 	}
 	f.ofSteps = f.byEdges || f.ofLastStep || name == "changes" || name == "resets"
 	return f
@@ -169,8 +172,8 @@ func (p *Pair) choose(ctx context.Context) (isPreferreds bool, _ error) {
 			start, isWhole = preferred, true
 		}
 	}
-	if !isWhole {
-		h, err := p.findUnproven(ctx)
+	if !isWhole || (movesEdges && p.isOffAtAnEdge(start, p.isHole)) {
+		h, err := p.findUnbroken(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -190,6 +193,8 @@ func (p *Pair) choose(ctx context.Context) (isPreferreds bool, _ error) {
 		return false, err
 	} else if f.byEdges {
 		w.dropBesideCut()
+	} else if f.addsUp {
+		w.keepCount()
 	}
 	if movesEdges {
 		p.moveEdges(interval, isWhole && start == preferred)
@@ -419,25 +424,5 @@ func (w *windows) join(ctx context.Context, at ref) error {
 			return err
 		}
 		at = next
-	}
-}
-
-// dropBesideCut drops an inner point from a window that begins and ends in different halves. A short gap at the cut
-// would lower the mean gap, by which PromQL would take an ordinary distance from the edge for the end of the series.
-// A point beside a reset stays, since the rise until then would go with it.
-func (w *windows) dropBesideCut() {
-	if len(w.chosen) < 2 || w.chosen[0].Points == w.chosen[len(w.chosen)-1].Points {
-		return
-	}
-	count := w.count()
-	inner := min(w.chosen[0].Hi-w.chosen[0].Lo, count-2)
-	if inner == 0 || (w.function.ofCounter && w.turns(w.point(inner-1), w.point(inner), w.point(inner+1))) {
-		return
-	}
-	if first := &w.chosen[0]; inner < first.Hi-first.Lo {
-		first.Hi--
-	} else {
-		w.chosen[1].Lo++
-		w.keep(0, count)
 	}
 }

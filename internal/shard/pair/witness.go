@@ -51,15 +51,6 @@ func (p *Pair) IsAlone(all []Witness) bool {
 	})
 }
 
-// Testimony returns the series' own sightings between two times, and those of its OwnWitnesses.
-func (p *Pair) Testimony(all []Witness, l model.Labels, minT, maxT int64) []Sighting {
-	seen := p.Sightings(minT, maxT)
-	for _, i := range p.OwnWitnesses(all, l, minT, maxT) {
-		seen = append(seen, all[i].Seen...)
-	}
-	return seen
-}
-
 // OwnWitnesses returns the indexes of the witnesses that belong to the series' target. Several targets may share a job
 // and an instance, as in two clusters. But their series then differ in a label that all of them have.
 func (p *Pair) OwnWitnesses(all []Witness, l model.Labels, minT, maxT int64) (own []int) {
