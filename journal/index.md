@@ -6,6 +6,7 @@
 
 - [For how long is a late page shown?](a-committed-turn.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
+- [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
 - [How do all series of a target get the same half?](a-targets-half.md)
 - [One admission controller](admission.md)
 - [Letting in the agents that teams already run](agents.md)

@@ -1016,8 +1016,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U402: two releases of Datadog's Agent got a bare 404](u402-datadogs-version-3-got-a-bare-404.md)
 - [U403: Datadog's tags kept their case](u403-datadogs-tags-kept-their-case.md)
 - [U500: when a label changed, a healthy pair's windows had the old series from one half and the new from the other](u500-a-changed-label-counts-twice-in-a-window.md)
-- [U510: while both halves of a pair are overdue, its rate is the preferred half's alone **(open)**](u510-both-halves-are-overdue-at-once.md)
-- [U511: a pair's count is one short as its second half goes away **(open)**](u511-a-count-is-short-as-the-second-half-goes.md)
+- [U510: while both halves of a pair are overdue, its rate is the preferred half's alone](u510-both-halves-are-overdue-at-once.md)
+- [U511: a pair's count is one short as its second half goes away](u511-a-count-is-short-as-the-second-half-goes.md)
 - [U515: a pair whose `up` could not be read showed both sides of a changed label, as complete](u515-an-unreadable-up-left-no-mark.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
