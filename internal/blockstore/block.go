@@ -20,6 +20,8 @@ type Block struct {
 	released  atomic.Bool
 	// uploaded says that this node has seen the block in its bucket.
 	uploaded atomic.Bool
+	// retained says that the local copy is kept only for a silent replica.
+	retained atomic.Bool
 
 	mu    sync.Mutex // held while the local copy changes
 	local atomic.Pointer[file]
@@ -73,7 +75,10 @@ func (b *Block) isStill(local *file) bool {
 func (b *Block) UseFile(dir vfs.FS) { b.setLocal(&file{store: b.store, dir: dir, name: b.Name}) }
 
 // DropLocal stops using the local copy.
-func (b *Block) DropLocal() { b.setLocal(nil) }
+func (b *Block) DropLocal() {
+	b.setLocal(nil)
+	b.stopRetaining()
+}
 
 func (b *Block) setLocal(f *file) {
 	b.mu.Lock()

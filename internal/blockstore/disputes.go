@@ -23,68 +23,93 @@ var ErrDisputed = errors.New("another replica's bucket lacks a block, so this on
 // disputeTimeout is how long a replica that is paused may hold up the others' work on blocks.
 const disputeTimeout = 2 * time.Second
 
-// FetchDisputed makes local copies of some blocks, from the first on that is disputed. Those are the copies that DropUndisputed would keep.
-func (p *Partition) FetchDisputed(ctx context.Context, blocks []*Block) (err error) {
-	others := p.store.otherReplicas(p.id)
-	for ; len(blocks) > 0; blocks = blocks[1:] {
-		if others, err = blocks[0].lookForDispute(ctx, others); errors.Is(err, ErrDisputed) {
-			break
-		} else if err != nil {
-			return err
-		}
-	}
+// FetchUnwitnessed makes local copies of those of some blocks that DropWitnessed would keep.
+func (p *Partition) FetchUnwitnessed(ctx context.Context, blocks []*Block) error {
+	inquiry, disputed := p.newInquiry(), false
 	for _, b := range blocks {
+		if !disputed {
+			seenByAll, err := inquiry.askAbout(ctx, b)
+			if disputed = errors.Is(err, ErrDisputed); err != nil && !disputed {
+				return err
+			}
+			if !disputed && (seenByAll || !b.retain()) {
+				continue
+			}
+		}
 		if err := b.Download(ctx); err != nil {
+			b.stopRetaining()
 			return err
 		}
 	}
 	return nil
 }
 
-// DropUndisputed drops the local copies of blocks that this node has seen in its bucket. It stops at one that another
-// replica has looked for in vain, since it may be the majority that has a copy of the bucket. It must be given all the
-// copies that could go: a replica that has objected keeps its say until it has seen them all.
-func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) (err error) {
+// DropWitnessed drops the local copies of blocks that every replica has seen in its bucket, since it may be the majority
+// that has a copy of the bucket. It stops at one that another replica has looked for in vain. One about which a replica is
+// silent is retained while the disk has room. It must be given all the copies that could go: a replica that has objected
+// keeps its say until it has seen them all.
+func (p *Partition) DropWitnessed(ctx context.Context, blocks []*Block) error {
 	if len(blocks) > 0 && p.store.HasJustFailed() {
 		return nil // Readers could get these blocks nowhere else, so they go in a later round.
 	}
-	others := p.store.otherReplicas(p.id)
+	inquiry := p.newInquiry()
 	for _, b := range blocks {
 		if err := b.ConfirmUpload(ctx); err != nil {
 			return err
 		}
-		if others, err = b.lookForDispute(ctx, others); err != nil {
+		seenByAll, err := inquiry.askAbout(ctx, b)
+		if err != nil {
 			return err
 		}
-		b.DropLocal()
+		if seenByAll || !b.retain() {
+			b.DropLocal()
+		}
 	}
 	p.objectors.Clear()
 	return nil
 }
 
-// lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. So it does if one that does
-// not answer is not known to have followed this node's change of bucket. Any other that does not answer has no say.
-// It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
+// An inquiry asks a partition's other replicas about one block after another.
+type inquiry struct {
+	// toAsk loses the nodes whose calls time out, so that one which is paused is waited for only once.
+	toAsk []rpc.NodeID
+	all   int
+}
+
+func (p *Partition) newInquiry() *inquiry {
+	others := p.store.otherReplicas(p.id)
+	return &inquiry{toAsk: others, all: len(others)}
+}
+
+// askAbout fails if a replica lacks the block, or has lacked one and does not answer now.
 // It hears them all, since each that objects keeps its say.
-func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
+func (q *inquiry) askAbout(ctx context.Context, b *Block) (seenByAll bool, _ error) {
 	objectors := &b.partition.objectors
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
 	var dispute error
-	for id, err := range b.askWitnesses(asking, others) {
-		// Only an error's text comes from another node.
-		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
+	var inTime []rpc.NodeID
+	seen := 0
+	for id, err := range b.askWitnesses(asking, q.toAsk) {
+		_, objected := objectors.Load(id)
+		switch {
+		case err == nil:
+			seen++
+			b.store.silent.Delete(id)
+		case strings.Contains(err.Error(), ErrNotInBucket.Error()): // Only an error's text comes from another node.
 			objectors.Store(id, true)
 			dispute = fmt.Errorf("%w: %v", ErrDisputed, err)
-		}
-		if _, objected := objectors.Load(id); objected && err != nil && dispute == nil {
+		case objected && dispute == nil:
 			dispute = fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
+		default:
+			b.store.silent.Store(id, b.store.cfg.Clock.Mono())
 		}
 		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)
 		}
 	}
-	return inTime, cmp.Or(dispute, ctx.Err())
+	q.toAsk = inTime
+	return seen == q.all, cmp.Or(dispute, ctx.Err())
 }
 
 // askWitnesses asks some nodes at once whether they have seen the block in their buckets, and yields the answers as they come.

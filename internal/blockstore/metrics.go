@@ -21,6 +21,9 @@ func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_blocks_open_files", Help: "Blocks and cached pieces of blocks that are open.",
 	}, func() float64 { return float64(s.open.Len()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_blocks_retained_bytes", Help: "Size of the blocks that stay on disk until a silent replica has seen them in its bucket.",
+	}, func() float64 { return float64(s.retainedBytes.Load()) })
 	return &metrics{
 		requests: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_bucket_requests_total", Help: "Requests to the bucket.",

@@ -84,6 +84,9 @@ type Store struct {
 	cacheRoom atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
+	retainedBytes atomic.Int64
+	// silent has a reading of the monotonic clock for each node that failed to answer the last question about a block.
+	silent sync.Map
 
 	checkingFit *semaphore.Weighted // guards isFit
 	isFit       bool

@@ -52,7 +52,7 @@ func TestStoriesWithAHead(t *testing.T) {
 		TestARescuedPointStandsAgainstAnotherFollowersBlockThatBeginsEarlierAndEndsLater,
 		TestBlocksRecordTheirPeriodsBesideOldOnesThatDoNot,
 		TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade,
-		TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped,
+		TestAReplicaThatDoesNotAnswerKeepsNoCopyOnAFullDisk,
 		TestSealingGoesOnThoughTheListingLacksTheFirstBlock,
 		TestSealingAndCollectingGoOnThoughTheListingLacksAMergedBlock,
 		TestABlockThatOnlyTheListingLacksIsNotUploadedAgain,
@@ -293,12 +293,13 @@ func TestAClusterGoesOnWithACopyOfItsBucketWhoseHeadIsBehind(t *testing.T) {
 	require.False(t, r[0].isMarked())
 }
 
-// This is a limit (D27). Nothing tells a copy at the bucket's own address from the bucket.
-func TestTheBucketOfTheMajorityIsTheClustersOwnWhileTheRestAreDown(t *testing.T) {
+// This is a limit (V300). Nothing tells a copy at the bucket's own address from the bucket.
+func TestTheBucketOfAMajorityWithoutRoomIsTheClustersOwnWhileTheRestAreDown(t *testing.T) {
 	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
 	r := replicasWithAHead(t, copied, copied, its)
 	its.Set(buckettest.Fault{Down: true})
 	sealValue(t, r, longAgo, 1)
+	r[0].dropForLackOfRoom(t)
 	its.Set(buckettest.Fault{})
 	require.ErrorIs(t, r[2].Adopt(t.Context()), blockstore.ErrNotInBucket)
 	require.Equal(t, 1, r[2].points(t), "the third replica keeps its files")

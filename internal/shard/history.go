@@ -110,12 +110,18 @@ func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
 // AdoptionDue reports whether Adopt has anything to do.
 func (sh *Shard) AdoptionDue() bool {
 	logged, served := sh.lists()
-	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, func(b *sealedBlock) bool {
-		if sh.mustKeep(served.List, b.Meta) {
-			return !b.bytes.IsLocal()
+	isLacked := func(b *sealedBlock) bool { return sh.mustKeep(served.List, b.Meta) && !b.bytes.IsLocal() }
+	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, isLacked) || sh.blocks.MayDrop(sh.spareCopies(served))
+}
+
+// spareCopies returns the blocks that the replica has on its disk, and could read from the bucket.
+func (sh *Shard) spareCopies(h *history) (spare []*blockstore.Block) {
+	for _, b := range h.blocks {
+		if !sh.mustKeep(h.List, b.Meta) && b.bytes.IsLocal() {
+			spare = append(spare, b.bytes)
 		}
-		return b.bytes.IsLocal() && !sh.store.cfg.Blocks.HasJustFailed()
-	})
+	}
+	return spare
 }
 
 // Adopt downloads the blocks of the logged list that this replica must keep, and then reads from that list.
@@ -163,17 +169,11 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	sh.mu.Unlock()
 	served.release()
 	// The shard's snapshot may have come from a node with another bucket, so even a block that was served before is looked for.
-	var spare []*blockstore.Block
-	for _, b := range next.blocks {
-		if !sh.mustKeep(logged, b.Meta) && b.bytes.IsLocal() {
-			spare = append(spare, b.bytes)
-		}
-	}
-	return sh.blocks.DropUndisputed(ctx, spare)
+	return sh.blocks.DropWitnessed(ctx, sh.spareCopies(next))
 }
 
-// fetchBlocks downloads the blocks of h that the replica must keep. So it does an old one that is new in h, if another
-// replica's bucket lacks it: the files or blocks that it was made of are about to go, and its builder may have lost its copy.
+// fetchBlocks downloads the blocks of h that the replica must keep. So it does an old one that is new in h, unless every
+// other replica has seen it in its bucket: the files or blocks that it was made of are about to go, and its builder may have lost its copy.
 func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 	var old []*blockstore.Block
 	for _, b := range h.blocks {
@@ -187,7 +187,7 @@ func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 			old = append(old, b.bytes)
 		}
 	}
-	return sh.blocks.FetchDisputed(ctx, old)
+	return sh.blocks.FetchUnwitnessed(ctx, old)
 }
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's

@@ -24,6 +24,6 @@ func TestNoBlockLeavesTheDiskWhileTheBucketFailsReads(t *testing.T) {
 	_, overlapping := o.sh.AppendBySerial("t", Origin{At: o.now}, old, nil)
 	_, err := o.sh.ReadBack(t.Context(), "t", old, overlapping)
 	require.ErrorAs(t, err, new(*Unreadable))
-	require.NoError(t, o.sh.blocks.DropUndisputed(t.Context(), []*blockstore.Block{newest}))
+	require.NoError(t, o.sh.blocks.DropWitnessed(t.Context(), []*blockstore.Block{newest}))
 	require.True(t, newest.IsLocal())
 }

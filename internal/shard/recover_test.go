@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -37,20 +35,6 @@ func TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms(t *testing.T) {
 	}
 	r[1].Recover(1, head, func() {})
 	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1, "the unsealed point")
-}
-
-func TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
-	if knownbug.Open(t, "D27", "the read from the original") {
-		return
-	}
-	copied, original := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasWithAHead(t, copied, copied, original)
-	original.Set(buckettest.Fault{Down: true})
-	sealValue(t, r, longAgo, 1)
-	original.Set(buckettest.Fault{})
-	state, _ := snapshotNow(t, r[0].Shard)
-	_, err := query(t, r[2].reopen(r[0].disk.Crash(nil), state).store, everything("a"))
-	require.NoError(t, err, "the read from the original")
 }
 
 func TestEpochsThatAreForgottenShowNoFork(t *testing.T) {

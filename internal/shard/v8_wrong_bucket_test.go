@@ -358,7 +358,7 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 	require.Subset(t, append(garbage, block.LatestListPointer), objects, "the bucket still has copies of the deleted points")
 }
 
-func TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped(t *testing.T) {
+func TestAReplicaThatDoesNotAnswerKeepsNoCopyOnAFullDisk(t *testing.T) {
 	shared := emptyBucket()
 	its := &buckettest.Faulty{Bucket: shared}
 	r := replicasOn(t, shared, shared, its)
@@ -368,6 +368,7 @@ func TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped(t *testing.T) {
 	r[0].Cut(1)
 	_, err := lead(t, r[0])
 	require.NoError(t, err)
+	r[0].dropForLackOfRoom(t)
 	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
 }
 
@@ -388,6 +389,7 @@ func TestAReplicaThatDoesNotAnswerTakesNoOthersSayAway(t *testing.T) {
 		require.NoError(t, original.Put(t.Context(), name, io.NewSectionReader(inBoth.bytes, 0, inBoth.Size), inBoth.Size))
 
 		paused.Set(buckettest.Fault{Delay: time.Hour})
+		r[0].disk.SetFree(0)
 		err = r[0].Adopt(t.Context())
 		require.False(t, inBoth.bytes.IsLocal())
 		require.True(t, inTheCopy.bytes.IsLocal(), "the copy was dropped, though a replica that answers lacks the block")
@@ -425,11 +427,9 @@ func TestAFollowerFetchesADisputedBlockBeforeItDropsItsFiles(t *testing.T) {
 	refillLast(t, r[1:])
 }
 
-func TestAFollowerFetchesNoOldBlockThatNobodyDisputes(t *testing.T) {
+func TestAFollowerFetchesNoOldBlockThatAllHaveSeen(t *testing.T) {
 	shared := emptyBucket()
-	its := &buckettest.Faulty{Bucket: shared}
-	r := replicasOn(t, shared, shared, its)
-	its.Set(buckettest.Fault{Down: true})
+	r := replicasOn(t, shared, shared, shared)
 	sealADayAgo(t, r)
 	require.NoError(t, r[1].Adopt(t.Context()))
 	require.False(t, r[1].served.blocks[0].bytes.IsLocal())
@@ -481,7 +481,7 @@ func TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent(t *
 
 	its.Set(buckettest.Fault{Down: true})
 	sealValue(t, r, longAgo, 1)
-	require.NoError(t, r[0].Adopt(t.Context()))
+	r[0].dropForLackOfRoom(t)
 	old := r[0].served.blocks[1]
 	require.EqualValues(t, longAgo, old.MaxT)
 	require.False(t, old.bytes.IsLocal())

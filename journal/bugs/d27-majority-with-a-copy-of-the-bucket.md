@@ -2,13 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost data
-
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
-
-## Known issue
-
-A majority that is given a copy of the bucket seals only into the copy.
+**This bug is fixed,** as [the last section](#the-fix-that-ended-it) says. The sections before it are its history.
 
 ## As it was closed
 
@@ -108,3 +102,20 @@ Second reader, 2027-01-10. **The verdict does not stand,** so the bug stays open
 The fix is to count a silent replica as objecting for as long as the disk has room to spare, say while it is under half full, and to drop the oldest copies first beyond that. That is no small change. A dispute also stops a follower's adoption of a list, so keeping a file must first be parted from disputing it. And a node that is down then costs its fellows disk space.
 
 What would be left has no fix: a copy at every replica, an only replica, and an outage that outlasts the room.
+
+## The fix that ended it
+
+A replica now drops its file of an old block only once every other replica has seen that block in its own bucket. A follower fetches such a block before it drops what the block was made of.
+Silence is no dispute, so it fails no job and holds up no list. The third node's return decides: it confirms the blocks and the files go, or it disputes them and they stay.
+
+| How much room | Outcome |
+|---|---|
+| While the disk is under half full | The second reader's proposal. A cluster that is sized to two thirds would never keep a file. Lost on paper |
+| A third of what would be free without them, beyond 2 GiB | Chosen. It needs only the free space, and the files give way as anything else grows |
+
+When room is short the earliest files stay, and a follower fetches no new one. Dropping the oldest for the newest would save as many bytes, and cost a download for each.
+A silent node is asked again every 10 s by the first partitions that come to it, and not by each.
+
+`TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy` lost its mark. `TestEachDiskOfAMajorityWithACopyOfTheBucketHasEveryPoint` seals, merges, changes leaders and restarts for 20 seeds. Both fail without the fix.
+`TestCopiesForASilentReplicaGiveWayAsTheDiskFillsAndGoOnceItAnswers` checks the other side. [Six tests changed](../changed-tests/files-for-a-silent-replica.md).
+What the second reader found to have no fix is [V300](v300-every-replica-with-a-copy-of-the-bucket.md).

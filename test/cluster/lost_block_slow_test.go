@@ -73,6 +73,13 @@ func TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints(t *testi
 		require.EqualValues(t, len(kept)+1, ownMetric(leader, "tidemark_shard_blocks"))
 		require.EqualValues(t, len(kept)+1, ownMetric(other, "tidemark_shard_blocks"))
 	})
+	// They keep the block for the follower for as long as they have room.
+	for _, n := range []*localcluster.Node{other, leader} {
+		eventually(t, func(t *assert.CollectT) { require.Positive(t, ownMetric(n, "tidemark_blocks_retained_bytes")) })
+		require.Equal(t, 2, call("POST", n.URL+"/admin/faults", `{"disk": "full", "seconds": 600}`).status/100)
+		eventually(t, func(t *assert.CollectT) { require.Zero(t, ownMetric(n, "tidemark_blocks_retained_bytes")) })
+		require.Equal(t, 2, call("POST", n.URL+"/admin/faults", `{"disk": "full", "seconds": 0.001}`).status/100)
+	}
 	lost := slices.DeleteFunc(blocksIn(bucket), func(name string) bool { return slices.Contains(kept, name) })[0]
 	require.NoError(t, os.Remove(lost))
 	name := filepath.Base(lost)
