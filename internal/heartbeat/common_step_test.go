@@ -2,6 +2,7 @@ package heartbeat_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 )
 
 func (c *cluster) stepAll(to time.Duration) {
@@ -91,6 +93,10 @@ func (n *node) checkPresent() (err error) {
 			err = n.marks.CheckSenders(context.Background(), n.tenant("acme", nil), n.time.Timeline())
 		}
 	})
+	const lookback = 5 * time.Minute
+	if u, ok := errors.AsType[heartbeat.Unconfirmed](err); ok && !u.ConcernsWindow(lookback) {
+		return nil
+	}
 	return err
 }
 

@@ -39,6 +39,31 @@ func TestAClusterThatStartsAheadMarksQueriesThatMissItsSenders(t *testing.T) {
 	})
 }
 
+func TestTheFirstQueriesAfterALeapAreMarkedIfTheyCouldMissTheSenders(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, nodes, 4)
+			c.sendToAll(c.nodes, 30*sec)
+			c.stopAll(5*sec, 2*time.Hour)
+			c.keepTrueTime(t, c.nodes[:1], 10*sec, time.Minute, func() {
+				require.Error(t, c.nodes[nodes-1].checkPresent(), "the empty answer is complete")
+			})
+		})
+	}
+}
+
+func TestAShortStopMarksNoInstantSelectorThoughNoSenderReturns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.sendToAll(c.nodes, 30*sec)
+		c.stopAll(90*sec, 0)
+		for range 30 {
+			c.run(10 * sec)
+			require.NoError(t, c.nodes[0].checkPresent())
+		}
+	})
+}
+
 func TestQueriesStayMarkedWhileAClusterIsAheadOfItsSenders(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		for _, restarts := range []int{1, 2} {

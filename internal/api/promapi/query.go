@@ -29,7 +29,7 @@ func (a api) query(q *request) (*response, error) {
 		return nil, err
 	}
 	r := q.result(answer, limit)
-	if doubt != nil && r.coverage.Complete {
+	if r.coverage.Complete && concerns(doubt, q.Form.Get("query"), o) {
 		r.coverage.Complete, r.doubt = false, doubt
 	}
 	return r, nil
