@@ -55,7 +55,7 @@ The info series first had the labels `host` and the tags' own keys. Then deletin
 | Stamp for good, and correct outdated stamps as they are read | A stamp looks like a series' own tag, so a change of the host's tag would change that too |
 | Stamp a host until its tags change | Chosen. The last release would have renamed its series at that moment too |
 
-So the code that stamps could not be deleted, and those hosts keep its faults ([U400](bugs/u400-tags-that-are-stored-in-series.md)).
+So the code that stamps could not be deleted, and those hosts kept its faults until they were mended one by one ([U400](bugs/u400-tags-that-are-stored-in-series.md)).
 It found a second use. A `keep` rule on `env` would drop all of a new host's series with 202, and a retention rule on `{env!="prod"}` would delete them. So a host is also stamped if a rule or a token already names one of its keys.
 
 **Tokens.** A selector on stored labels alone lets `{env!="prod"}` see a new production host. One on joined labels alone lets `{env="prod"}` see series that it never could. So a series must pass both, and the answer warns.
@@ -78,7 +78,7 @@ So a node keeps what is over ten minutes old, reads only the rest, and starts ag
 
 Queries with host tags bypass the result cache and the batches of rules. A tenant without keys looks at an empty list.
 
-The join brings back [T1480](bugs/t1480-the-end-of-expected-tags-doubled-a-sum.md), for Agents that set `expected_tags_duration`. We saw that only after the design was chosen.
+The join brought back [T1480](bugs/t1480-the-end-of-expected-tags-doubled-a-sum.md), for Agents that set `expected_tags_duration`. We saw that only after the design was chosen. Such hosts are now stamped too.
 
 ## What a second tester found
 

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 	r.Task.StepAside()
 	r.Task = nil
 	t, key := r.tenant, tenant.LearnedKey(a.Host)
-	stamps := in.stampsFor(t, a)
+	stamps := in.stampsFor(r, a)
 	stamped := len(stamps) > 0
 	if keys := a.Keys; !in.version().WritesV10() {
 		if stamped {
@@ -39,21 +40,19 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 			return unstoredTags(err)
 		}
 	}
+	known := t.Learned[key]
+	changes := t.Settings.DatadogHostTags && !slices.Equal(known.Tags, stamps)
 	// Once any host's tags are joined, each announcement is stored, since it may have to end an earlier one.
-	joins := !in.version().WritesV10() && (len(t.TagKeys.OfHosts) > 0 || (!stamped && len(a.Keys.OfHosts) > 0))
+	// So is one that changes stamps, for checkStamps.
+	joins := !in.version().WritesV10() && (len(t.TagKeys.OfHosts) > 0 || changes || (!stamped && len(a.Keys.OfHosts) > 0))
 	if joins {
 		if err := in.storeAnnouncement(ctx, t, a); err != nil {
 			return err
 		}
 	}
-	known := t.Learned[key]
-	restamps := t.Settings.DatadogHostTags && (!slices.Equal(known.Tags, stamps) || (stamped && known.NeedsRenewal(in.now().UnixMilli())))
+	restamps := changes || (stamped && (known.NeedsRenewal(in.now().UnixMilli()) || in.mustSetApart(known)))
 	if restamps {
-		err := in.learner.learn(ctx, t, func(ctx context.Context) error {
-			now := in.now().UnixMilli()
-			return in.tags.Learn(ctx, t, tenant.LearnedLabels{key: {Tags: stamps, UsedAt: now}}, now)
-		})
-		if err != nil {
+		if err := in.restamp(ctx, r, a.Host, stamps); err != nil {
 			return unstoredTags(err)
 		}
 	}
@@ -68,9 +67,17 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 //   - The cluster is not finalized, so that other nodes cannot join.
 //   - The host has these stamps already. Its series keep their labels until its tags change, which renames them anyway.
 //   - A drop rule, a retention rule or a token names one of the keys, and would pick other series without them.
-func (in *Intake) stampsFor(t *tenant.Tenant, a *decode.Announcement) []string {
-	if t.Settings.DatadogHostTags &&
-		(in.version().WritesV10() || slices.Equal(t.Learned[tenant.LearnedKey(a.Host)].Tags, a.Tags) || in.tags.SelectsByStored(t, a.Keys.OfHosts)) {
+//
+// followAgent gives stamps to a host whose Agent adds them itself.
+func (in *Intake) stampsFor(r *request, a *decode.Announcement) []string {
+	t, rules := r.tenant, in.rulesFor(r, nil)
+	known := t.Learned[tenant.LearnedKey(a.Host)].Tags
+	switch {
+	case !t.Settings.DatadogHostTags:
+		return nil
+	case bytes.Equal(decode.AnnouncementOf(a.Host, known, &rules).Info, a.Info):
+		return known
+	case in.version().WritesV10() || in.tags.SelectsByStored(t, a.Keys.OfHosts):
 		return a.Tags
 	}
 	return nil

@@ -149,6 +149,7 @@ type Intake struct {
 	workspaces    pools[workspace]
 
 	tags         TagCatalog
+	stored       StoredTimes
 	learner      learner
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
@@ -168,10 +169,7 @@ type request struct {
 	lacksCutoff bool
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
 	endings []model.Series
-	// retagged are the same for a change of a host's tags.
-	retagged []model.Series
-	// replaces has those again, by the labels of their successors.
-	replaces map[string][]model.Series
+	stamping
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -257,6 +255,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	}
 	if err == nil && len(j.builder.RepeatedKeys) > 0 {
 		err = in.noteRepeated(ctx, j.builder.RepeatedKeys, r)
+	}
+	if err == nil && r.Datadog {
+		err = in.settleStamps(ctx, j, r)
 	}
 	if err == nil && r.Backfill && !r.Verbatim { // A restore brings the keys with its tenant.
 		err = in.noteImported(ctx, j.builder.Series, r)

@@ -64,7 +64,7 @@ func (l *learner) learn(ctx context.Context, t *tenant.Tenant, change func(conte
 }
 
 // refreshHostTags gives a request the stamps that other nodes have taken, or that this one's copy of the catalog has lost in
-// a crash. If the catalog is down, the points are stored by the tags that the node has.
+// a crash. If the catalog is down, the points are stored by the tags that the node has, once checkStamps agrees.
 func (in *Intake) refreshHostTags(ctx context.Context, r *request) {
 	if !r.Datadog || !r.tenant.Settings.DatadogHostTags {
 		return
@@ -74,7 +74,7 @@ func (in *Intake) refreshHostTags(ctx context.Context, r *request) {
 		r.Task = nil
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
-		in.writer.catalog.ConfirmPatiently(ctx)
+		r.unconfirmed = !in.writer.catalog.ConfirmPatiently(ctx)
 	}
 	if current, ok := in.writer.catalog.Tenant(r.Tenant); ok && current.Generation == r.tenant.Generation {
 		r.tenant = new(*r.tenant)

@@ -63,50 +63,6 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	}
 }
 
-// findRetagged sets r.retagged. Unlike a setting, a host's tags go by each point's own time.
-func (r *request) findRetagged(plain []byte, j *job) {
-	if !j.builder.Retagged {
-		return
-	}
-	rules := j.kept.rules
-	rules.Filter, rules.Reserve, rules.PartBytes, rules.PartSize = nil, nil, 0, 0
-	var b decode.Builder
-	defer b.Close()
-	if b.Decode(decode.EndingsOf(r.Decoder, j.kept.rules.PartBytes), plain, rules) != nil {
-		return
-	}
-	r.replaces = map[string][]model.Series{}
-	var successor string
-	goesOn := map[string]bool{}
-	for _, s := range b.Series {
-		switch s.Points[0].V {
-		case decode.Successor:
-			successor = string(s.Labels)
-		case decode.Unrenamed:
-			goesOn[string(s.Labels)] = true
-		default:
-			r.retagged, r.replaces[successor] = append(r.retagged, s), append(r.replaces[successor], s)
-		}
-	}
-	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return goesOn[string(s.Labels)] })
-}
-
-// spareRetagged lets the former series go on whose successors a limit has kept out.
-func (r *request) spareRetagged(job *write) {
-	if len(r.retagged) == 0 {
-		return
-	}
-	spared := map[string]bool{}
-	for i, state := range job.states {
-		if state == omitted {
-			for _, former := range r.replaces[string(job.sorted[i].Labels)] {
-				spared[string(former.Labels)] = true
-			}
-		}
-	}
-	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return spared[string(s.Labels)] })
-}
-
 // endingOf returns a stale marker in the place of a series' first point.
 func endingOf(s *model.Series) model.Series {
 	at := int64(math.MaxInt64)

@@ -52,6 +52,9 @@ func remedy(part variant.Part, s *tenant.Settings) string {
 		return "an attribute of their resource; set otlp_exact_labels=true for the tenant if a point hides it, or else add it, such as process.pid, to otlp_promote_resource_attributes"
 	case part == variant.Resource:
 		return "an attribute of their resource; add it, such as process.pid, to otlp_promote_resource_attributes, or give each a service.instance.id of its own"
+	case part == variant.HostTags:
+		return "a tag of their host, which one sends itself and the other is stored with; give one a tag of its own, " +
+			"or set datadog_host_tags=false for the tenant, which renames such hosts' series once"
 	case !s.InfluxBucketLabel:
 		return "their bucket; set influx_bucket_label=true for the tenant"
 	}

@@ -65,8 +65,9 @@ type Config struct {
 	Catalog Catalog
 	// NoteRejected, if set, must succeed before a sender is told to drop new series.
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
-	// Tags is needed only for Datadog's formats.
-	Tags TagCatalog
+	// Tags and Stored are needed only for Datadog's formats.
+	Tags   TagCatalog
+	Stored StoredTimes
 	// AllowFor is catalog.Catalog.AllowFor.
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
@@ -128,6 +129,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		containment:  s.cfg.Containment,
 		noteRejected: s.cfg.NoteRejected,
 		tags:         s.cfg.Tags,
+		stored:       s.cfg.Stored,
 		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}

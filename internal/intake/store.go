@@ -90,6 +90,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	if err := in.endRenamed(ctx, r, append(r.endings, r.retagged...)); err != nil {
 		return Written{}, err
 	}
+	if err := in.endOvertaken(ctx, r); err != nil {
+		return Written{}, err
+	}
 	all.Dropped = j.builder.Dropped
 	all.SkippedStrings = j.builder.SkippedStrings
 	return all, final

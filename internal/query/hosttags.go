@@ -112,11 +112,15 @@ func (r *read) noteNames(ctx context.Context, p *Prepared) error {
 // joinTags returns the tasks with the Tags that they need.
 func (r *read) joinTags(ctx context.Context, tasks []scan.Task) ([]scan.Task, error) {
 	all := r.tagKeys(ctx)
-	if all.Len() == 0 || len(tasks) == 0 {
+	if (all.Len() == 0 && r.options.Filter.IsZero()) || len(tasks) == 0 {
 		return tasks, nil
 	}
 	tasks = slices.Clone(tasks)
+	// A tenant without keys may have announcements too, of hosts whose series are stored with their tags.
 	named := slices.Concat(r.named, r.confineToStoredLabels(tasks, all))
+	if all.Len() == 0 {
+		return tasks, nil
+	}
 	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
 	for _, t := range tasks {
 		named = append(append(named, tenant.NamesIn(t.Matchers)...), t.Label)

@@ -14,7 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment) *intake.Writer {
+func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment, stored intake.StoredTimes) *intake.Writer {
 	cluster := n.catalog.Cluster()
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	noteRejected := func(ctx context.Context, t *tenant.Tenant, r tenant.Rejection) error {
@@ -27,7 +27,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes, Prompt: n.cfg.PromptWrites,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: noteRejected,
-		AllowFor: n.catalog.AllowFor, Tags: n.catalog,
+		AllowFor: n.catalog.AllowFor, Tags: n.catalog, Stored: stored,
 		Containment: containment, Guard: n.guard,
 	})
 	n.tasks = append(n.tasks, service.Run)

@@ -23,6 +23,9 @@ type Learned struct {
 	// Former are the tags that it had before, oldest first. A point gets those of its own time, so that a retry has the
 	// same labels as the first attempt.
 	Former []FormerTags `json:"former,omitempty"`
+	// ApartFrom, unless 0, is the time from which a delta that was sent with one of the tags is no retry of one that was
+	// sent without. Earlier ones may have been stored by a release that did not tell them apart.
+	ApartFrom int64 `json:"apart_from,omitempty"`
 }
 
 // FormerTags are for the points before Until.
@@ -42,14 +45,14 @@ func (l Learned) Announce(tags []string, at int64) Learned {
 	if !slices.Equal(l.Tags, tags) {
 		former = append(former, FormerTags{Tags: l.Tags, Until: TagsApplyFrom(at)})
 	}
-	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):]}
+	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):], ApartFrom: l.ApartFrom}
 }
 
 // ResumedAt returns the entry of a backup that was taken at one time, for a tenant in which the host may have been writing
 // without its tags since then.
 func (l Learned) ResumedAt(taken, now int64) Learned {
 	former := append(slices.Clone(l.Former), FormerTags{Tags: l.Tags, Until: TagsApplyFrom(min(taken, now))})
-	return Learned{Tags: l.Tags, UsedAt: now, Former: append(former, FormerTags{Until: TagsApplyFrom(now)})}
+	return Learned{Tags: l.Tags, UsedAt: now, Former: append(former, FormerTags{Until: TagsApplyFrom(now)}), ApartFrom: l.ApartFrom}
 }
 
 // PeriodOf numbers the tags of a point's time. Period 0 has the oldest that are kept, and len(l.Former) the latest.

@@ -2,13 +2,7 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
-
-**This bug is open again.**
-
-## Known issue
-
-When a Datadog Agent's `expected_tags_duration` ends, it stops putting its host's tags on its series, and sums count them twice for five minutes. Leave that setting at 0, its default.
+**This bug is fixed,** for the second time. See [the last section](#the-second-fix).
 
 ## How it showed
 
@@ -35,10 +29,20 @@ Those two histories rule out a fix that looks only at the two series. They do no
 
 The last is the one to build.
 
-`TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` is marked as expected to fail.
-
 ## Whether it has a fix
 
 Second reader, 2027-01-10. **It has one, so it stays open.** Release 0.4.0 gave the right sum, which shows that this is a price of the join and no limit. The two histories also differ at the next flush: a second program leaves the first series running, and the Agent's change does not. So the doubling need last one flush, and not five minutes.
 
 The join could leave out a series with its host's tag once the same series without that tag has had two points since its last. That drops a second program's gauge early if it is slower than the first, so the Agent's own sign is the better fix. Neither is small, and neither is built.
+
+## The second fix
+
+If `datadog.agent.running` and all other series of its host in that request have a key that hosts announce, the intake reads that host's last announcement. If each series has all of its tags, the host is stamped, as 0.4.0 stamped all.
+That renames none of the request's series, and they keep their labels when the Agent stops adding the tags, and when it starts again. An Agent's own `version` alone starts no read.
+
+The other direction doubled too: an Agent that is given the setting, or other tags, renames its series itself. So for ten minutes after a change, a series that has sent all its host's tags also ends its former self without them. Release 0.4.0 doubled those at a change of tags.
+
+We thought of doing without the sign, for a host that has no series without the tags. A real Agent always sends the sign, so that would only add a guess. No real Agent was run.
+A tenant with `datadog_host_tags=false` stamps no host, as before. One whose catalog has no room for the host tells the sender. [V301](v301-a-series-own-value-beside-the-agents.md) is what is left.
+
+`TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` now plays five runs of an Agent on three nodes, and [sends the sign](../changed-tests/stamps-that-merge-nothing.md).

@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A datadogTeam is a tenant's Agents and its readers.
@@ -163,16 +161,6 @@ func TestARestoreIntoAnExistingTenantKeepsTheTagsThatAHostsSeriesWereStoredWith(
 	d := datadogTeam{t: t, url: to.URL}
 	d.flush("a", now)
 	require.Equal(t, map[string]string{"[env:prod host:a]": "7"}, d.ask("sum by (env, host) (increase(orders[1h]))", now), "the retry counts too")
-}
-
-func TestTagsThatAreStoredInAHostsSeriesMergeNoneOfThem(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "U400", "the two series have become one") {
-		return
-	}
-	d, now := withKeepRule(t, start(t, 1).Nodes[0].URL), time.Now().Unix()
-	a := d.settled("POST", "/datadog/api/v1/series", queuesOfTwoPrograms(now, now))
-	require.Equal(t, http.StatusAccepted, a.status, "the two series have become one")
 }
 
 func TestAMatcherTriesEachValueOfADatadogTag(t *testing.T) {

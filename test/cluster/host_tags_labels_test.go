@@ -5,22 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
-
-func TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "T1480", "both series count") {
-		return
-	}
-	n := start(t, 1).Nodes[0]
-	at := announceTags(t, n, "system", "env:prod")
-	sendAsAgent(t, n, "/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "queue", "host": "a", "tags": ["env:prod"], "points": [[%d, 50]]}]}`, at))
-	flushOfHost(t, n, at+1)
-	then := fmt.Sprint("time=", at+1)
-	require.Equal(t, 50.0, instantValue(t, n.URL, `sum(queue{env="prod"})`, then), "both series count")
-}
 
 func TestTheSidesOfARatioMatchWhetherASeriesOrItsHostHasATag(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 
@@ -25,7 +26,9 @@ func (s *state) learnLabels(c LearnLabels) error {
 	all := tenant.LearnedLabels{}
 	maps.Copy(all, record.Learned)
 	for key, announced := range c.Labels {
-		all[key] = all[key].Announce(announced.Tags, c.At)
+		l := all[key].Announce(announced.Tags, c.At)
+		l.ApartFrom = cmp.Or(l.ApartFrom, announced.ApartFrom)
+		all[key] = l
 	}
 	return s.setLearned(c.Tenant, record, all, c.At)
 }

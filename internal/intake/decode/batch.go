@@ -159,8 +159,10 @@ type findings struct {
 	RepeatedKeys []string
 	// Unnormalized, unless empty, warns of a name or a tag that Datadog would spell in another way.
 	Unnormalized string
-	// Retagged says that a point closely follows a change of its host's tags. See EndingsOf.
+	// Retagged says that a point is close to a change of its host's tags. See EndingsOf.
 	Retagged bool
+	// MayAddTags, unless empty, is a host without stamps whose Agent has given its own series a key that hosts announce.
+	MayAddTags string
 
 	skippedExemplars int
 

@@ -80,13 +80,14 @@ func (s *datadogSeries) isDelta() bool {
 // describe must come between a series' tags and its points.
 func (s *datadogSeries) describe(kind model.MetricType) {
 	s.metric = s.spell(s.metric, normalizeName)
-	s.setVariant(kind)
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
 	sent := len(s.tags)
 	if s.tags = joinTags(s.tags); len(s.tags) < sent {
 		s.b.noteRepeated(s.tags)
 	}
 	s.findHost()
+	s.setVariant(kind)
+	s.noteAgentsTags()
 }
 
 // joinTags gives each key one label. Tags are a set, in which a key may have several values.
@@ -149,7 +150,7 @@ func (s *datadogSeries) point(seconds, v float64) {
 		s.noteFormer(t, true)
 		s.open(true)
 		s.b.Point(t, v)
-		s.b.endDelta(origin)
+		s.b.endDelta(s.setApart(t, origin))
 	}
 }
 
@@ -161,9 +162,11 @@ func (s *datadogSeries) gaugePoint(t int64, v float64) {
 	if s.ofHost.PeriodOf(t) != s.period {
 		s.b.End()
 		s.tagAsOf(t)
+		s.setVariant(model.TypeGauge)
 		s.open(false)
 	}
 	s.noteFormer(t, false)
+	s.noteSuccessors(t)
 	s.b.Point(t, v)
 }
 

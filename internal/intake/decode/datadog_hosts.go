@@ -79,6 +79,46 @@ func (a *Announcement) describe(rules *Rules) {
 	a.Info = model.FromStrings(info...)
 }
 
+// AnnouncementOf returns the one that has some tags.
+func AnnouncementOf(host string, tags []string, rules *Rules) *Announcement {
+	a := &Announcement{Host: host, Tags: tags}
+	a.describe(rules)
+	return a
+}
+
+// AnnouncedTags returns tags whose announcement has some Info.
+func AnnouncedTags(info model.Labels, rules *Rules) (tags []string) {
+	for name, value := range info.All() {
+		key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix)
+		if !isTag {
+			continue
+		}
+		values := []string{string(value)}
+		if rules.NormalizeDatadog { // That would respell a comma.
+			values = strings.Split(values[0], ",")
+		}
+		for _, v := range values {
+			tags = append(tags, key+":"+v)
+		}
+	}
+	slices.Sort(tags)
+	return tags
+}
+
+// noteAgentsTags looks at the series that an Agent sends about itself with each flush. It has the host's tags while the
+// Agent's expected_tags_duration lasts, and otherwise little but the Agent's version.
+func (s *datadogSeries) noteAgentsTags() {
+	if string(s.metric) != "datadog.agent.running" || len(s.ofHost.Tags) > 0 || !s.b.rules.HostTags {
+		return
+	}
+	isAnnounced := func(p pair) bool {
+		return s.b.rules.TagKeys.IsOfHosts(string(p.name)) && (string(p.name) != "version" || slices.Contains(p.value, ','))
+	}
+	if i := s.find(hostLabel); i >= 0 && slices.ContainsFunc(s.tags, isAnnounced) {
+		s.b.MayAddTags = string(s.tags[i].value)
+	}
+}
+
 // MayBeHostTag is false for a key that would give a series another meaning.
 func MayBeHostTag(key, replicaLabel string) bool {
 	return key != "" && len(key) <= maxHostTagBytes && !strings.HasPrefix(key, "__") && key != replicaLabel && key != model.HostLabel

@@ -33,10 +33,12 @@ func (s *datadogSeries) spell(text []byte, normalize func([]byte) []byte) []byte
 	return text
 }
 
-// setVariant lets a leader see that two spellings take turns in one gauge. Deltas add up, and need none.
+// setVariant lets a leader see that two spellings take turns in one gauge, or two series that its host's tags make alike.
+// Deltas add up, and need none.
 func (s *datadogSeries) setVariant(kind model.MetricType) {
-	if s.b.stream.Variant = 0; s.b.rules.NormalizeDatadog && kind == model.TypeGauge {
-		s.b.stream.Variant, s.b.HasVariants = variant.New(variant.Gauge, &variant.Parts{variant.Name: s.spelling}), true
+	if s.b.stream.Variant = 0; kind == model.TypeGauge && (s.b.rules.NormalizeDatadog || len(s.ofHost.TagsOf(s.period)) > 0) {
+		parts := variant.Parts{variant.Name: s.spelling, variant.HostTags: s.inheritedStamps()}
+		s.b.stream.Variant, s.b.HasVariants = variant.New(variant.Gauge, &parts), true
 	}
 }
 

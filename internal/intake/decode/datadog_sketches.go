@@ -99,7 +99,7 @@ func (s *datadogSketches) readSketch(message []byte) error {
 	s.fill(&h)
 	s.noteFormer(t, true)
 	s.b.Histogram(t, &h)
-	s.b.endDelta(origin)
+	s.b.endDelta(s.setApart(t, origin))
 	return cmp.Or(f.err, s.b.err)
 }
 

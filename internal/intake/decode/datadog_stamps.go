@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -84,17 +86,104 @@ func (s *datadogSeries) noteFormer(t int64, delta bool) {
 		if s.b.rules.endings == nil {
 			return
 		}
-		ended := datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: s.tags, hostTags: s.appendHostTags(nil, period)}
-		current := datadogSeries{b: ended.b, metric: s.metric, tags: s.tags, hostTags: s.hostTags}
-		switch {
-		case ended.b.Size() >= 2*s.b.rules.PartBytes:
-		case !slices.EqualFunc(ended.hostTags, s.hostTags, isSameTag):
+		if s.b.rules.endings.Size() >= 2*s.b.rules.PartBytes || slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)) {
+			continue
+		}
+		current := s.asOf(s.period, s.tags)
+		end := func(ended *datadogSeries) {
 			current.only(t, Successor, delta)
 			ended.only(t, math.Float64frombits(value.StaleNaN), delta)
-		case !slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)):
+		}
+		if ended := s.asOf(period, s.tags); current.isNamedAs(ended) {
 			current.only(t, Unrenamed, delta)
+		} else {
+			end(ended)
+		}
+		// Its Agent may have begun to add the tags, or to add other ones.
+		if own := s.withoutStamps(); len(own) < len(s.tags) && !current.isNamedAs(s.asOf(period, own)) {
+			end(s.asOf(period, own))
 		}
 	}
+}
+
+// noteSuccessors is noteFormer for a gauge's point from just before a change. It may be the first of its series, and come
+// after the markers that were to end that.
+func (s *datadogSeries) noteSuccessors(t int64) {
+	for period := s.period; period < len(s.ofHost.Former); period++ {
+		until := s.ofHost.Former[period].Until
+		if until-t >= tenant.RenamingLasts.Milliseconds() {
+			return
+		}
+		s.b.Retagged = true
+		if s.b.rules.endings == nil || s.b.rules.endings.Size() >= 2*s.b.rules.PartBytes {
+			return
+		}
+		if current, next := s.asOf(s.period, s.tags), s.asOf(period+1, s.tags); !current.isNamedAs(next) {
+			next.only(until-1, Overtaker, false)
+			current.only(until-1, math.Float64frombits(value.StaleNaN), false)
+		} else if !slices.Equal(s.ofHost.TagsOf(s.period), s.ofHost.TagsOf(period+1)) {
+			current.only(t, Unrenamed, false)
+		}
+	}
+}
+
+// asOf returns the series of the endings that has some tags, and its host's of a period.
+func (s *datadogSeries) asOf(period int, tags []pair) *datadogSeries {
+	other := *s
+	other.tags = tags
+	return &datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: tags, hostTags: other.appendHostTags(nil, period)}
+}
+
+func (s *datadogSeries) isNamedAs(other *datadogSeries) bool {
+	sorted := func(s *datadogSeries) []pair {
+		return slices.SortedFunc(slices.Values(slices.Concat(s.tags, s.hostTags)), compareTags)
+	}
+	return slices.EqualFunc(sorted(s), sorted(other), isSameTag)
+}
+
+// withoutStamps returns the series' own tags, less its host's if it has sent all of those.
+func (s *datadogSeries) withoutStamps() []pair {
+	stamps := s.ofHost.of(s.period, &s.b.rules)
+	rest := slices.DeleteFunc(slices.Clone(s.tags), func(p pair) bool {
+		return slices.ContainsFunc(stamps, func(stamp pair) bool { return isSameTag(p, stamp) })
+	})
+	if len(rest)+len(stamps) != len(s.tags) {
+		return s.tags
+	}
+	return rest
+}
+
+// inheritedStamps hashes the keys that the series has from its host. That is all that its labels do not show.
+func (s *datadogSeries) inheritedStamps() (hash uint64) {
+	for _, stamp := range s.hostTags {
+		hash += xxh3.Hash(stamp.name)
+	}
+	return hash
+}
+
+// repeatedStamps hashes those that it has sent itself, with its host's values.
+func (s *datadogSeries) repeatedStamps() (hash uint64) {
+	stamps := s.ofHost.of(s.period, &s.b.rules)
+	if len(s.hostTags) == len(stamps) {
+		return 0
+	}
+	for _, stamp := range stamps {
+		if i := s.find(stamp.name); i >= 0 && isSameTag(s.tags[i], stamp) {
+			hash += xxh3.Hash(stamp.name)
+		}
+	}
+	return hash
+}
+
+// setApart keeps a delta from passing for a retry of an equal one that its host's tags have given the same labels.
+// Datadog's times have no nanoseconds, so the hash goes there.
+func (s *datadogSeries) setApart(t int64, origin tally.Origin) tally.Origin {
+	if from := s.ofHost.ApartFrom; from != 0 && t >= from {
+		if hash := s.repeatedStamps(); hash != 0 {
+			origin.Time += 1 + hash%999
+		}
+	}
+	return origin
 }
 
 // only adds the series with one point.
@@ -110,10 +199,12 @@ const (
 	Successor = iota
 	// Unrenamed is that of a series whose own tags hide the change. It goes on, even if another had its labels.
 	Unrenamed
+	// Overtaker is that of a series which replaces the next marker's from its own first point after this time, if it has one.
+	Overtaker
 )
 
 // EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
-// series. The marker is in the former series, at the point's time. Before each comes its Successor.
+// series. The marker is in the former series, at the point's time. Before each comes its Successor or its Overtaker.
 // It gives about partBytes of markers at most.
 func EndingsOf(decode Decoder, partBytes int) Decoder {
 	return func(body []byte, endings *Builder) error {

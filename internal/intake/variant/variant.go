@@ -52,6 +52,8 @@ const (
 	Resource
 	// Bucket is InfluxDB's.
 	Bucket
+	// HostTags are the keys that a series has from its Datadog host, where that host's series are stored with its tags.
+	HostTags
 
 	numParts
 )
@@ -64,7 +66,7 @@ type Parts [numParts]uint64
 // Its low half is its ID: a Kind, and a hash of all parts. The high half has a few bits of each part, for error messages.
 type Variant uint64
 
-const hintBits = 6
+const hintBits = 5
 
 // New returns the variant of a stream.
 func New(kind Kind, parts *Parts) Variant {
@@ -84,7 +86,7 @@ func (v Variant) ID() uint32 { return uint32(v) }
 // Kind is 0 for no variant.
 func (v Variant) Kind() Kind { return Kind(v & (1<<kindBits - 1)) }
 
-// Differences returns the parts in which two variants are known to differ. It misses one part in 64.
+// Differences returns the parts in which two variants are known to differ. It misses one part in 32.
 func Differences(a, b Variant) (parts []Part) {
 	if a>>32 == 0 || b>>32 == 0 {
 		return nil // Only its ID is known.
