@@ -587,7 +587,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D24: the blocks of a partition's first seal stayed in the bucket for good if its proposal failed](d24-blocks-of-a-first-list-that-failed.md)
 - [D25: after two leaders had gone back, the earlier blocks stayed in the bucket](d25-salvage-forgets-the-predecessors.md)
 - [D26: a rescued point gave way to a later one with its timestamp](d26-rescued-points-come-last.md)
-- [D27: a majority that is given a copy of the bucket seals into the copy **(open)**](d27-majority-with-a-copy-of-the-bucket.md)
+- [D27: a majority that is given a copy of the bucket seals into the copy](d27-majority-with-a-copy-of-the-bucket.md)
 - [D28: a catalog that was kept from before a recovery could be overwritten](d28-kept-catalog-is-overwritten.md)
 - [D29: a stale leader or a failed salvage left blocks that no deletion reached](d29-uploads-under-an-unknown-id.md)
 - [D30: a damaged block kept a lost one from ever being given up](d30-damaged-block-stops-a-rescue.md)
@@ -706,6 +706,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U103: answers were complete after a lost block was given up](u103-answers-were-complete-without-a-block.md)
 - [U200: a restore of ten times a node's room makes it refuse some live writes **(open)**](u200-a-very-large-restore-refuses-some-live-writes.md)
 - [U312: an import that exited with 0 was short, or merged two series](u312-an-import-was-short-or-merged.md)
+- [V300: replicas that all have a copy of the bucket seal into the copy **(open)**](v300-every-replica-with-a-copy-of-the-bucket.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -765,7 +766,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1221: a fast agent that writes to two tenants stops its relay's queue](t1221-a-fast-agent-of-two-tenants-stops-a-relay.md)
 - [T1222: after a true stop, one tenant's late exporter marks other tenants' queries](t1222-a-late-exporter-marks-other-tenants-queries.md)
 - [T1223: one agent that shares a wrong clock confirms it for every tenant](t1223-one-agent-ends-the-trial-for-all-tenants.md)
-- [U900: the first answers after a leap of the date are empty, and not marked **(open)**](u900-the-first-answers-after-a-leap-are-empty.md)
+- [U900: the first answers after a leap of the date are empty, and not marked](u900-the-first-answers-after-a-leap-are-empty.md)
 
 ## Tenants, strangers and overload
 
@@ -992,7 +993,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1423: a change of a host's tags that met a limit doubled part of a sum](t1423-a-second-change-of-tags-doubled-a-sum.md)
 - [T1425: a request of middling oversize still got 503 without end](t1425-an-oversize-request-still-held-alerts.md)
 - [T1427: the batched retry of a process without `host.name` counted twice](t1427-a-pid-with-a-host-id-counted-twice.md)
-- [T1480: the end of an Agent's `expected_tags_duration` doubled a sum **(open)**](t1480-the-end-of-expected-tags-doubled-a-sum.md)
+- [T1480: the end of an Agent's `expected_tags_duration` doubled a sum](t1480-the-end-of-expected-tags-doubled-a-sum.md)
 - [T1481: a ratio of one Datadog host's series never paged](t1481-a-ratio-of-one-host-never-paged.md)
 - [T1482: a list of a host's keys pushed its tags out](t1482-a-list-of-keys-pushed-tags-out.md)
 - [T1483: `info` over a comparison read the wrong time](t1483-info-over-a-comparison-read-the-wrong-time.md)
@@ -1011,7 +1012,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U301: two equal Datadog counts of one second counted once, and nobody was told](u301-equal-datadog-counts-gave-no-warning.md)
 - [U310: a restart was taken for a second writer](u310-a-restart-was-taken-for-a-second-writer.md)
 - [U311: a Datadog host's series outlived its tags](u311-series-outlived-their-hosts-tags.md)
-- [U400: a host whose series are stored with its tags keeps the faults of that **(open)**](u400-tags-that-are-stored-in-series.md)
+- [U400: a host whose series are stored with its tags keeps the faults of that](u400-tags-that-are-stored-in-series.md)
 - [U401: a matcher missed a Datadog tag that has several values](u401-a-tag-with-several-values.md)
 - [U402: two releases of Datadog's Agent got a bare 404](u402-datadogs-version-3-got-a-bare-404.md)
 - [U403: Datadog's tags kept their case](u403-datadogs-tags-kept-their-case.md)
@@ -1019,6 +1020,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U510: while both halves of a pair are overdue, its rate is the preferred half's alone](u510-both-halves-are-overdue-at-once.md)
 - [U511: a pair's count is one short as its second half goes away](u511-a-count-is-short-as-the-second-half-goes.md)
 - [U515: a pair whose `up` could not be read showed both sides of a changed label, as complete](u515-an-unreadable-up-left-no-mark.md)
+- [V301: a series with its own value for a host's tag is renamed when the Agent stops adding that **(open)**](v301-a-series-own-value-beside-the-agents.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)

@@ -29,6 +29,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Tests under confirmation](confirmation.md)
 - [The tests of a pair's rates across a takeover](edges-of-a-pair.md)
 - [The tests of expressions that got plans](expressions-that-got-plans.md)
+- [Six tests in which a silent replica kept no file on a disk](files-for-a-silent-replica.md)
 - [The first runs of the stories with real senders](first-runs-with-real-senders.md)
 - [Tests of founding, of expired tokens and of restored ones](founding-and-restored-tokens.md)
 - [The tests of founding, once only `tidemark init` founds a cluster](founding.md)
@@ -59,6 +60,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
+- [Two marked tests of Datadog's host tags](stamps-that-merge-nothing.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The stories of recoveries confirm their tokens](stories-confirm-their-tokens.md)
 - [The tests that went with six undone fixes](tests-that-went-with-undone-fixes.md)
