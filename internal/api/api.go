@@ -4,7 +4,8 @@
 // A request passes three stages. Package conntrack accepts its connection and bounds all connections. The
 // [FrontHandler] answers health checks, and makes other requests wait until the node has started. [Handler] finds the
 // route and has package access authorize the call. No route is served without that check. Package writeloop takes the
-// place of net/http for small writes, which pass the same stages.
+// place of net/http for small writes, which pass the same stages. The plainest of them take its lane, which asks the same
+// FrontHandler and Authorizer, and leaves to Handler whatever either would refuse.
 package api
 
 import (

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/writeloop"
 )
 
 const (
@@ -22,6 +24,8 @@ type Backend struct {
 	// Node is the node's ID, which the readiness check reports.
 	Node    string
 	Handler http.Handler
+	// Lane, unless nil, serves plain writes as Handler would.
+	Lane writeloop.Lane
 	// Ready returns nil if the node can take writes and queries, or else the reason.
 	Ready func() error
 	// Admits, unless nil, reports whether the node would admit a write all the same, as it does while it stops.
@@ -99,6 +103,14 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		h.ServeHTTP(w, r)
 	}
+}
+
+// Lane is a writeloop.Lane. It leaves all writes to ServeHTTP while the node is not ready.
+func (f *FrontHandler) Lane(ctx context.Context, head *rest.Head) writeloop.Write {
+	if b := f.backend.Load(); b != nil && b.Lane != nil && f.isReady(b) {
+		return b.Lane(ctx, head)
+	}
+	return nil
 }
 
 func awaitStart(hasStarted func() bool) {

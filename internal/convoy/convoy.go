@@ -1,112 +1,150 @@
-// Package convoy runs many short functions one after another on one thread, although each waits in the middle.
+// Package convoy runs many short pieces of work one after another on one thread, although each waits in the middle.
 //
 // The simple way is a goroutine for each. But when hundreds of goroutines become ready together, Go wakes a thread on
-// every idle core for them. Each finds its caches cold, and they queue for the same locks. That costs several times
-// what an agent's write does. So a [Task] is a coroutine instead. Whoever makes tasks ready gathers them in a [Convoy],
-// which switches from one to the next without Go's scheduler.
+// every idle core for them. Each finds its caches and its stack cold, and they queue for the same locks. That costs several
+// times what an agent's write does. So a [Task] is a series of steps, and has no stack between them. Whoever makes tasks
+// ready gathers them in a [Convoy], which takes all of them through one step before any takes the next.
 //
-// A task is ordinary code, and may compute or block for as long as it likes. Invariants:
+// A step is ordinary code, and may compute or block for as long as it likes. Invariants:
 //   - No task waits for the others of its convoy longer than patience. After that each has a goroutine of its own.
-//   - A wake-up is never lost, and never blocks. A task may be woken without a reason.
+//   - A wake-up is never lost, and never blocks. A task may be woken without a reason, and is after nap at the latest.
 package convoy
 
 import (
 	"context"
-	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// tasksPerDriver is one or two milliseconds of work, beside which waking another thread costs little.
-	tasksPerDriver = 64
-	patience       = 5 * time.Millisecond
-	// A task that waits in its convoy is woken after nap at the latest, and only from then on watches its context. So
-	// there is one timer for a convoy, where each task would need its own.
+	// tasksPerTrip is one or two milliseconds of work, beside which waking another thread costs little.
+	tasksPerTrip = 32
+	patience     = 5 * time.Millisecond
+	// A task that has paused is woken after nap, and can then watch its own deadline. So there is one timer for a
+	// trip, where each task would need its own.
 	nap = 500 * time.Millisecond
-	// maxIdle bounds the coroutines that a Pool keeps for their grown stacks.
-	maxIdle = 4096
+)
+
+// Work is what a Task does.
+type Work interface {
+	// Step does the next part of it. A panic ends the program, as in a goroutine.
+	Step(*Task) Next
+}
+
+// Next says when a task's next step is due.
+type Next int
+
+const (
+	// Done says that there is none.
+	Done Next = iota
+	// Yield lets the rest of the convoy take a step first.
+	Yield
+	// Pause waits until the task is woken.
+	Pause
 )
 
 // The states of a Task.
 const (
 	running int32 = iota
-	woken         // while it was running
-	waiting
+	woken         // since its step began, or since it last waited
+	paused
+	blocked // in Wait
 )
 
-// A Task is one call of a function. Only that function may call Wait and StepAside, and not from another goroutine.
+// A Task takes some Work through its steps. Only a step may call Wait and StepAside, and not from another goroutine.
 type Task struct {
-	pool  *Pool
-	work  func(*Task)
+	work  Work
 	state atomic.Int32
-	// trip has the tasks that wait for this one to pause. It is nil if they do not.
+	// trip has the tasks that wait for this one's step. It is nil if none do.
 	trip *trip
 	// napping is the trip that will wake the task if nothing else does.
 	napping atomic.Pointer[trip]
-
-	resume    func() (finished, _ bool)
-	yield     func(finished bool) bool
-	stop      func()
-	wakeAlone func()
+	// signal is made before the task is first blocked.
+	signal chan struct{}
 }
 
-// Wait pauses the task until it is woken, or until soon after ctx ends. It reports false, without pausing, if ctx has
-// ended already.
+// Wait blocks a step until its task is woken. It reports false if ctx ends first.
 func (t *Task) Wait(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	r := t.trip
-	if r != nil {
-		r.pending.Add(1)
-		defer r.settle()
+	if t.signal == nil {
+		t.signal = make(chan struct{}, 1)
 	}
-	t.napping.Store(r)
-	if r == nil || r.napOver.Load() {
-		defer context.AfterFunc(ctx, t.wakeAlone)()
+	defer t.state.Store(running)
+	if !t.state.CompareAndSwap(running, blocked) {
+		return true
 	}
-	t.yield(false)
-	t.napping.Store(nil)
-	return true
+	t.StepAside()
+	select {
+	case <-t.signal:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
-// Wake adds the task to c if it is waiting. Otherwise its next Wait returns at once.
+// Wake adds the task to c if it has paused. If its step is under way, that step's Wait or Pause ends at once.
 func (t *Task) Wake(c *Convoy) {
-	if t.state.Swap(woken) == waiting {
+	switch t.state.Swap(woken) {
+	case paused:
 		c.tasks = append(c.tasks, t)
+	case blocked:
+		select {
+		case t.signal <- struct{}{}:
+		default:
+		}
 	}
 }
 
-// StepAside lets the rest of the convoy go on, before the task blocks. A nil Task does nothing.
+// StepAside lets the rest of the convoy go on, before the step blocks. A nil Task does nothing.
 func (t *Task) StepAside() {
 	if t != nil && t.trip != nil {
 		go t.trip.drive()
+		t.trip.settle()
 		t.trip = nil
 	}
 }
 
-// advance runs the task until it waits or ends, and reports whether it has stepped aside.
+// advance takes steps until the task ends, or waits for its turn or to be woken. It reports whether it has stepped aside.
 func (t *Task) advance(on *trip) (steppedAside bool) {
-	t.trip = on
-	for {
+	if last := t.napping.Swap(nil); last != nil {
+		last.settle()
+	}
+	for t.trip = on; ; {
 		t.state.Store(running)
-		finished, _ := t.resume()
-		steppedAside = t.trip == nil
-		if finished {
-			t.pool.put(t)
-			return steppedAside
-		}
-		// Only now, that it has paused, may another goroutine resume it.
-		if t.state.CompareAndSwap(running, waiting) {
-			return steppedAside
+		next := t.work.Step(t)
+		switch {
+		case t.trip == nil: // It has a goroutine, in which its next step can wait.
+			if next == Done {
+				return true
+			}
+		case next == Done:
+			on.settle()
+			return false
+		case next == Yield && on.requeue(t), next == Pause && t.pause(on):
+			return false
 		}
 	}
 }
 
+// pause reports false if the task is to go on at once. Otherwise another goroutine may have it already.
+func (t *Task) pause(on *trip) bool {
+	t.napping.Store(on)
+	if !on.napOver.Load() && t.state.CompareAndSwap(running, paused) {
+		return true
+	}
+	t.napping.Store(nil)
+	return false
+}
+
 // A Convoy gathers tasks that are ready. The zero value is empty. It is not safe for concurrent use.
 type Convoy struct{ tasks []*Task }
+
+// Add adds a new task.
+func (c *Convoy) Add(work Work) { c.tasks = append(c.tasks, &Task{work: work}) }
 
 // Start runs the tasks in the background, and empties the Convoy.
 func (c *Convoy) Start() { c.start(patience) }
@@ -115,48 +153,73 @@ func (c *Convoy) start(patience time.Duration) {
 	if len(c.tasks) == 0 {
 		return
 	}
-	r := &trip{tasks: c.tasks}
-	c.tasks = nil
-	r.pending.Store(int64(len(r.tasks)))
-	r.alarm = time.AfterFunc(nap, r.endNap)
-	r.overdue = time.AfterFunc(patience, r.scatter) // It may fire at once, so it comes last.
-	for range (len(r.tasks) + tasksPerDriver - 1) / tasksPerDriver {
+	trips := (len(c.tasks) + tasksPerTrip - 1) / tasksPerTrip
+	for tasks := range slices.Chunk(c.tasks, (len(c.tasks)+trips-1)/trips) {
+		r := &trip{tasks: tasks, ready: slices.Clone(tasks), waiting: len(tasks)}
+		r.pending.Store(int64(len(tasks)))
+		r.mu.Lock() // A timer may fire at once.
+		r.alarm, r.overdue = time.AfterFunc(nap, r.endNap), time.AfterFunc(patience, r.scatter)
+		r.mu.Unlock()
 		go r.drive()
 	}
+	c.tasks = nil
 }
 
-// A trip is a convoy that has started.
+// A trip is a part of a convoy that has started.
 type trip struct {
 	tasks   []*Task
-	taken   atomic.Int64
 	overdue *time.Timer
-	// alarm ends the nap. It is needed while tasks are pending: those that nap, and those that have yet to pause.
+	// alarm ends the nap. It is needed while tasks are pending: those that nap, and those that may yet.
 	alarm   *time.Timer
 	pending atomic.Int64
 	napOver atomic.Bool
+
+	mu sync.Mutex
+	// ready is a ring, in which so many tasks are waiting for their turn, from the first on.
+	ready          []*Task
+	first, waiting int
+	scattered      bool
 }
 
 func (r *trip) next() *Task {
-	if i := int(r.taken.Add(1)) - 1; i < len(r.tasks) {
-		return r.tasks[i]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting == 0 {
+		return nil
 	}
-	return nil
+	t := r.ready[r.first]
+	r.first, r.waiting = (r.first+1)%len(r.ready), r.waiting-1
+	return t
+}
+
+// requeue reports false if the task is to go on at once.
+func (r *trip) requeue(t *Task) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.scattered {
+		return false
+	}
+	r.ready[(r.first+r.waiting)%len(r.ready)] = t
+	r.waiting++
+	return true
 }
 
 func (r *trip) drive() {
 	for t := r.next(); t != nil; t = r.next() {
-		steppedAside := t.advance(r)
-		if r.settle(); steppedAside {
+		if t.advance(r) {
 			return
 		}
 	}
 	r.overdue.Stop()
 }
 
+// scatter gives each task that waits for its turn a driver.
 func (r *trip) scatter() {
-	for t := r.next(); t != nil; t = r.next() {
-		go t.advance(nil)
-		r.settle()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.scattered = true
+	for range r.waiting {
+		go r.drive()
 	}
 }
 
@@ -168,67 +231,11 @@ func (r *trip) settle() {
 
 func (r *trip) endNap() {
 	r.napOver.Store(true)
+	var late Convoy
 	for _, t := range r.tasks {
 		if t.napping.Load() == r {
-			go t.wakeAlone()
+			t.Wake(&late)
 		}
 	}
-}
-
-// A Pool makes tasks, and reuses their coroutines. The zero value is ready, and is safe for concurrent use.
-type Pool struct {
-	mu     sync.Mutex
-	idle   []*Task
-	closed bool
-}
-
-// Add adds to c a task that calls work. A panic in work ends the program, as in a goroutine.
-func (p *Pool) Add(c *Convoy, work func(*Task)) {
-	t := p.get()
-	t.work = work
-	c.tasks = append(c.tasks, t)
-}
-
-func (p *Pool) get() *Task {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		t := p.idle[last]
-		p.idle = p.idle[:last]
-		return t
-	}
-	t := &Task{pool: p}
-	t.resume, t.stop = iter.Pull(func(yield func(bool) bool) {
-		t.yield = yield
-		for more := true; more; more = yield(true) {
-			t.work(t)
-		}
-	})
-	t.wakeAlone = func() {
-		if t.state.Swap(woken) == waiting {
-			t.advance(nil)
-		}
-	}
-	return t
-}
-
-func (p *Pool) put(t *Task) {
-	t.work, t.trip = nil, nil
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.closed || len(p.idle) >= maxIdle {
-		t.stop()
-		return
-	}
-	p.idle = append(p.idle, t)
-}
-
-// Close ends the idle coroutines, and the others when their tasks end.
-func (p *Pool) Close() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, t := range p.idle {
-		t.stop()
-	}
-	p.idle, p.closed = nil, true
+	late.Start()
 }

@@ -2,6 +2,7 @@ package convoy
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,58 +15,62 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
-func start(p *Pool, works ...func(*Task)) {
+type step func(*Task) Next
+
+func (s step) Step(t *Task) Next { return s(t) }
+
+func start(steps ...step) {
 	var c Convoy
-	for _, work := range works {
-		p.Add(&c, work)
+	for _, s := range steps {
+		c.Add(s)
 	}
 	c.Start()
 }
 
-// inBubble also fails if a coroutine outlives its pool.
-func inBubble(t *testing.T, test func(*testing.T, *Pool)) {
+func TestTasksTakeEachStepTogetherUntilTheyPause(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var p Pool
-		defer p.Close()
-		test(t, &p)
-	})
-}
-
-func TestTasksRunInTurnUntilEachWaits(t *testing.T) {
-	inBubble(t, func(t *testing.T, p *Pool) {
 		var story string
-		var tasks []*Task
-		tell := func(before, after string) func(*Task) {
-			return func(task *Task) {
-				story, tasks = story+before, append(tasks, task)
-				task.Wait(t.Context())
-				story += after
+		tasks := map[byte]*Task{}
+		tell := func(parts string) step {
+			name, nexts := parts[0], []Next{Yield, Pause, Yield, Done}
+			return func(task *Task) (next Next) {
+				story, parts, tasks[name] = story+parts[:1], parts[1:], task
+				next, nexts = nexts[0], nexts[1:]
+				return next
 			}
 		}
-		start(p, tell("a", "A"), tell("b", "B"), tell("c", "C"))
+		start(tell("a1Ax"), tell("b2By"), tell("c3Cz"))
 		synctest.Wait()
-		require.Equal(t, "abc", story)
+		require.Equal(t, "abc123", story)
 		var c Convoy
-		for _, i := range []int{2, 0, 2, 1} {
-			tasks[i].Wake(&c)
+		for _, name := range []byte("cacb") {
+			tasks[name].Wake(&c)
 		}
 		c.Start()
 		synctest.Wait()
-		require.Equal(t, "abcCAB", story)
+		require.Equal(t, "abc123CABzxy", story)
 	})
 }
 
 func TestABlockedTaskDelaysTheOthersOnlyBriefly(t *testing.T) {
 	for stepsAside, delay := range map[bool]time.Duration{false: patience, true: 0} {
-		inBubble(t, func(t *testing.T, p *Pool) {
+		bubble.Test(t, func(t *testing.T) {
 			began, reached, free := time.Now(), make(chan time.Time), make(chan struct{})
-			block := func(task *Task) {
+			block := func(task *Task) Next {
 				if stepsAside {
 					task.StepAside()
 				}
 				<-free
+				return Done
 			}
-			start(p, block, block, block, func(*Task) { reached <- time.Now() })
+			yields := 3
+			start(func(*Task) Next {
+				if yields--; yields >= 0 {
+					return Yield
+				}
+				reached <- time.Now()
+				return Done
+			}, block, block, block)
 			require.Equal(t, delay, (<-reached).Sub(began))
 			close(free)
 		})
@@ -74,55 +79,73 @@ func TestABlockedTaskDelaysTheOthersOnlyBriefly(t *testing.T) {
 
 // A thread may lose its core for longer than patience, in the middle of Start.
 func TestAConvoyMayBeOverdueBeforeItHasStarted(t *testing.T) {
-	var p Pool
-	defer p.Close()
 	for range 20_000 {
 		var c Convoy
 		done := make(chan struct{})
-		p.Add(&c, func(*Task) { close(done) })
+		c.Add(step(func(*Task) Next { close(done); return Done }))
 		c.start(0)
 		<-done
 	}
 }
 
-func TestAWaitEndsWithItsContext(t *testing.T) {
-	inBubble(t, func(t *testing.T, p *Pool) {
+func TestATaskThatNobodyWakesCanWatchItsDeadline(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		began, ended := time.Now(), make(chan time.Time)
-		start(p, func(task *Task) {
+		began, ended, hasPaused := time.Now(), make(chan time.Time), false
+		start(func(task *Task) Next {
+			if !hasPaused {
+				hasPaused = true
+				return Pause
+			}
+			assert.Equal(t, nap, time.Since(began))
 			for task.Wait(ctx) {
 			}
 			ended <- time.Now()
+			return Done
 		})
 		require.Equal(t, time.Minute, (<-ended).Sub(began))
 	})
 }
 
+// No time passes, so no nap makes up for a wake-up.
 func TestNoWakeUpIsLostWheneverItComes(t *testing.T) {
 	const tasks, rounds = 200, 50
-	inBubble(t, func(t *testing.T, p *Pool) {
+	bubble.Test(t, func(t *testing.T) {
 		var done sync.WaitGroup
 		done.Add(tasks)
 		var c Convoy
 		for range tasks {
-			p.Add(&c, func(task *Task) {
-				defer done.Done()
-				for range rounds {
-					var answered atomic.Bool
+			var asked int64
+			var answered atomic.Int64
+			c.Add(step(func(task *Task) Next {
+				if answered.Load() == rounds {
+					done.Done()
+					return Done
+				}
+				if asked == answered.Load() {
+					asked++
 					go func() {
 						var woken Convoy
-						answered.Store(true)
+						answered.Add(1)
 						task.Wake(&woken)
 						woken.Start()
 					}()
-					for !answered.Load() {
+				}
+				switch choice := rand.IntN(100); {
+				case choice < 80:
+					return Pause
+				case choice == 80:
+					for asked != answered.Load() {
 						assert.True(t, task.Wait(t.Context()))
 					}
 				}
-			})
+				return Yield
+			}))
 		}
+		began := time.Now()
 		c.Start()
 		done.Wait()
+		require.Zero(t, time.Since(began))
 	})
 }

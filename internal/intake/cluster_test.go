@@ -138,19 +138,24 @@ func simulateBothWays(t *testing.T, test func(t *testing.T, c *cluster)) {
 }
 
 // A crowdedIntake serves each request in a task, as a sweep would.
-type crowdedIntake struct {
-	*intake.Intake
-	tasks convoy.Pool
-}
+type crowdedIntake struct{ *intake.Intake }
+
+type step func(*convoy.Task) convoy.Next
+
+func (s step) Step(t *convoy.Task) convoy.Next { return s(t) }
 
 func (in *crowdedIntake) Accept(ctx context.Context, r intake.Request) (written intake.Written, err error) {
 	var c convoy.Convoy
 	done := make(chan struct{})
-	in.tasks.Add(&c, func(task *convoy.Task) {
-		defer close(done)
+	r.Pause = new(intake.Pause)
+	c.Add(step(func(task *convoy.Task) convoy.Next {
 		r.Task = task
-		written, err = in.Intake.Accept(ctx, r)
-	})
+		if written, err = in.Intake.Accept(ctx, r); err == intake.ErrPaused {
+			return convoy.Pause
+		}
+		close(done)
+		return convoy.Done
+	}))
 	c.Start()
 	<-done
 	return written, err
@@ -178,9 +183,7 @@ func simulateOnce(t *testing.T, inTasks bool, test func(t *testing.T, c *cluster
 		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, &c.exemplars)
 		c.write = writeapi.Routes(c.intake)[0].Serve
 		if inTasks {
-			crowded := &crowdedIntake{Intake: c.intake}
-			defer crowded.tasks.Close()
-			c.write = writeapi.Routes(crowded)[0].Serve
+			c.write = writeapi.Routes(&crowdedIntake{c.intake})[0].Serve
 		}
 		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })

@@ -79,6 +79,8 @@ type Request struct {
 	FirstAge func(context.Context) time.Duration
 	// Task, unless nil, is the task in which Accept is called.
 	Task *convoy.Task
+	// Pause, unless nil, lets Accept return ErrPaused where it would wait in that task for the flush.
+	Pause *Pause
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
@@ -176,6 +178,10 @@ type request struct {
 	reached time.Duration
 	// queued is when it began to wait for the scheduler.
 	queued time.Duration
+	// began is when Accept was first called, and identified when the request had its tenant.
+	began, identified time.Duration
+	// storing bounds the storing of a part's points.
+	storing *lazyTimeout
 }
 
 // leastSocketBytes is how much of a body a socket is sure to take while nobody reads it.
@@ -186,37 +192,58 @@ const leastSocketBytes = 16 << 10
 //   - An error that IsFinal means that the request, or the part of it that Written does not count, will never be accepted.
 //   - Any other error is a *limits.Refusal, and means that the whole request must be sent again.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
-	began := in.clock.Mono()
-	reached := began
-	if r.Task != nil {
-		in.metrics.swept.Inc()
-	}
-	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.
-	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
-		reached -= r.FirstAge(ctx)
-	}
-	served := &request{Request: r, reached: reached}
+	served := in.receive(ctx, &r)
 	written, err := in.accept(ctx, served)
-	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
+	if err == ErrPaused {
+		return Written{}, err
+	}
+	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-served.began)
 	written.Warning = cmp.Or(written.Warning, served.warning)
 	return written, err
 }
 
+// receive begins to serve a request, or finds one that has paused.
+func (in *Intake) receive(ctx context.Context, r *Request) (served *request) {
+	if r.Pause == nil {
+		served = new(request)
+	} else if served = &r.Pause.served; served.hasPaused() {
+		return served
+	}
+	served.Request, served.began = *r, in.clock.Mono()
+	served.reached = served.began
+	if r.Task != nil {
+		in.metrics.swept.Inc()
+	}
+	if r.Pause != nil {
+		in.metrics.inLane.Inc()
+	}
+	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.
+	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
+		served.reached -= r.FirstAge(ctx)
+	}
+	return served
+}
+
 func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
-	if err := decode.CheckLength(r.Length); err != nil {
-		return Written{}, err
+	if !r.hasPaused() {
+		if err := decode.CheckLength(r.Length); err != nil {
+			return Written{}, err
+		}
+		if err := in.findTenant(ctx, r); err != nil {
+			return Written{}, err
+		}
+		r.exempt()
+		r.identified = in.clock.Mono()
 	}
-	if err := in.findTenant(ctx, r); err != nil {
-		return Written{}, err
-	}
-	r.exempt()
-	began := in.clock.Mono()
 	written, err := in.process(ctx, r)
+	if err == ErrPaused {
+		return Written{}, err
+	}
 	if r.CancelIfGone != nil {
 		r.CancelIfGone(ctx)
 	}
 	err = in.postpone(classify(err))
-	delay := r.keepBack(ctx, err, in.clock.Mono()-began)
+	delay := r.keepBack(ctx, err, in.clock.Mono()-r.identified)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been
@@ -231,6 +258,10 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 // process takes a request through its three stages, which are in admit.go, decode.go and store.go. The checks that
 // need no body come first, so that refusing an overloaded tenant costs little.
 func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
+	if r.hasPaused() {
+		defer in.release(r.Pause.job)
+		return in.storeParts(ctx, r.Pause.job, r)
+	}
 	if err := tenant.CheckCaller(ctx); err != nil {
 		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 	}
@@ -250,9 +281,13 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		in.release(j)
 		return Written{}, in.announce(ctx, announced, r)
 	}
-	if j != nil {
-		defer in.release(j)
-	}
+	defer func() {
+		if j != nil && j.paused {
+			r.Pause.job = j
+		} else if j != nil {
+			in.release(j)
+		}
+	}()
 	if err == nil && len(j.builder.RepeatedKeys) > 0 {
 		err = in.noteRepeated(ctx, j.builder.RepeatedKeys, r)
 	}

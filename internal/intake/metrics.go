@@ -17,7 +17,7 @@ type metrics struct {
 	live, backfill prometheus.Counter
 	dropped        prometheus.Counter
 	repeatedDeltas prometheus.Counter
-	swept          prometheus.Counter
+	swept, inLane  prometheus.Counter
 	seconds        prometheus.Histogram
 }
 
@@ -47,6 +47,9 @@ func newMetrics(registerer prometheus.Registerer, s *scheduler.Scheduler) *metri
 		}),
 		swept: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_intake_swept_requests_total", Help: "Write requests that were read together with others, because the node was crowded.",
+		}),
+		inLane: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_intake_lane_requests_total", Help: "Swept write requests that were plain enough for the cheapest path.",
 		}),
 		seconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "tidemark_intake_request_seconds", Help: "Time from the headers of a live write to its acknowledgement.",

@@ -106,15 +106,17 @@ func limitsSeries(refusal *limits.Refusal) bool {
 func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, error) {
 	b := &j.builder
 	j.created = 0
-	if len(b.Series) == 0 {
+	if len(b.Series) == 0 && !j.paused {
 		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r)); err != nil {
 			return Written{}, err
 		}
 		stored, err := in.storeExemplars(ctx, b, r)
 		return Written{Exemplars: stored}, cmp.Or(err, b.Invalid())
 	}
-	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
-		return Written{}, err
+	if !j.paused {
+		if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
+			return Written{}, err
+		}
 	}
 	var leftOut error
 	stored, err := in.storeWithExemplars(ctx, b, r, func() error {
@@ -156,37 +158,18 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 // storePoints writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
 // and writes all of them again.
 func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
-	bounded := withLazyTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
-	defer bounded.release()
-	ctx = bounded
-	class := forward.Live
-	if r.Backfill {
-		class = forward.Backfill
+	if !j.paused {
+		in.beginStoring(ctx, j, r)
 	}
-	j.request.GivenUp = func() bool {
-		if r.CancelIfGone != nil {
-			r.CancelIfGone(ctx)
+	defer func() {
+		if !j.paused {
+			r.storing.release()
+			// The job is pooled, and must not keep the request alive.
+			j.request.GivenUp, j.request.Reached, j.request.Task, j.shedder, j.mayPause = nil, nil, nil, shedder{}, false
 		}
-		return ctx.Err() != nil
-	}
-	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp, j.request.Reached, j.shedder = nil, nil, shedder{} }()
-	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
-	j.request.Reached = new(r.reached)
-	j.request.Task = r.Task
-	j.hasVariants = j.builder.HasVariants && !r.Backfill && !in.version().WritesV10()
-	if !j.covered {
-		// A retry is known by its first series.
-		r.notePoints(&j.builder)
-		j.covered = true
-	}
-	for {
-		if err := in.awaitAside(ctx, j, r); err != nil {
-			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
-		}
-		j.write.source = r.source()
-		sender := in.senderTag(r, j.builder.Newest)
-		err := in.writer.write(ctx, &j.write, r.tenant, class, sender, j.builder.Series, in.limiter)
+	}()
+	for ctx = r.storing; ; {
+		err := in.writeSeries(ctx, j, r)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
 		}
@@ -205,6 +188,44 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		r.exempt()
 		in.beginAgain(r, &j.builder)
 	}
+}
+
+// beginStoring sets r.storing, and ties the job's write to its request.
+func (in *Intake) beginStoring(ctx context.Context, j *job, r *request) {
+	bounded := withLazyTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	r.storing = bounded
+	j.request.GivenUp = func() bool {
+		if r.CancelIfGone != nil {
+			r.CancelIfGone(bounded)
+		}
+		return bounded.Err() != nil
+	}
+	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
+	j.request.Reached = new(r.reached)
+	j.request.Task, j.mayPause = r.Task, r.mayPause(j)
+	j.hasVariants = j.builder.HasVariants && !r.Backfill && !in.version().WritesV10()
+	if !j.covered {
+		// A retry is known by its first series.
+		r.notePoints(&j.builder)
+		j.covered = true
+	}
+}
+
+// writeSeries writes the decoded series by the layout that the request has.
+func (in *Intake) writeSeries(ctx context.Context, j *job, r *request) error {
+	if j.paused {
+		return in.writer.awaitAcks(ctx, &j.write, in.limiter)
+	}
+	if err := in.awaitAside(ctx, j, r); err != nil {
+		return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+	}
+	class := forward.Live
+	if r.Backfill {
+		class = forward.Backfill
+	}
+	j.write.source = r.source()
+	sender := in.senderTag(r, j.builder.Newest)
+	return in.writer.write(ctx, &j.write, r.tenant, class, sender, j.builder.Series, in.limiter)
 }
 
 // confirmSettings must precede a final refusal. A sender drops what is refused for good, so if the refusal rests on the

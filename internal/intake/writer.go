@@ -138,6 +138,9 @@ type write struct {
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
 	stillInUse bool
+	// mayPause has deliver return ErrPaused, once. The write is then paused until awaitAcks is called.
+	mayPause, paused bool
+	class            forward.Class
 
 	items   []forward.Item // Tag is the position in spans
 	spans   []span
@@ -201,13 +204,23 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	job.stamp = w.appendStamp(job.stamp[:0], t, class, job.source)
 	job.begin(t)
 	w.forwarder.Open(&job.request, class)
-	defer func() { job.stillInUse = !job.request.Close() }()
-	if job.keeper != nil {
+	if job.class = class; job.keeper != nil {
 		job.keeper.shed()
 	}
+	job.request.Send(job.outgoing)
+	if job.mayPause {
+		job.mayPause, job.paused = false, true
+		return ErrPaused
+	}
+	return w.awaitAcks(ctx, job, limiter)
+}
+
+// awaitAcks is the part of deliver that follows the first sending.
+func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimiter) error {
+	job.paused = false
+	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
-	for {
-		job.request.Send(job.outgoing)
+	for ; ; job.request.Send(job.outgoing) {
 		job.outgoing = job.outgoing[:0]
 		returned, err := job.request.Wait(ctx)
 		switch {
@@ -242,7 +255,7 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			case forward.Uncompared:
 				job.refuse(limits.Refuse(limits.Uncompared, 5*time.Second, "%s", ack.Detail))
 			case forward.Throttled:
-				if class == forward.Backfill && ack.NeedsLostBlock() {
+				if job.class == forward.Backfill && ack.NeedsLostBlock() {
 					// A restore has thousands of such requests, and must not wait out each.
 					job.refuse(limits.Refuse(client.LostBlockReason, 5*time.Second, "%s", ack.Detail))
 					continue

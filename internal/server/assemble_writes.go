@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -45,6 +46,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
 		accept = meteredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), n.meter}
 		accept = n.watchRestoredSenders(accept)
+		n.lane = writeapi.Lane(accept, func(h *rest.Head) *tenant.Caller { return n.authorizer.AuthorizeAtOnce(h) })
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)

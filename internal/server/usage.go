@@ -40,6 +40,9 @@ type meteredIntake struct {
 
 func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Written, error) {
 	written, err := in.Intake.Accept(ctx, r)
+	if err == intake.ErrPaused {
+		return written, err
+	}
 	if r.Verbatim {
 		return written, err // The cluster that was backed up has counted these points.
 	}

@@ -52,7 +52,7 @@ func TestACrowdedNodeSweepsWritesOverTLSAndStillChecksEachToken(t *testing.T) {
 		})
 	}
 	eventually(t, func(c *assert.CollectT) {
-		require.Regexp(c, `\ntidemark_intake_swept_requests_total \d{4}`, n.must(t, n.client, adminToken, "GET", "/metrics", "").body)
+		require.Regexp(c, `\ntidemark_intake_lane_requests_total \d{4}`, n.must(t, n.client, adminToken, "GET", "/metrics", "").body)
 	})
 	n.must(t, n.client, adminToken, "DELETE", "/admin/tokens/"+token.ID, "")
 	eventually(t, func(t *assert.CollectT) { require.EqualValues(t, agents, turnedAway.Load()) })

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -60,6 +61,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	Apply(ctx context.Context, change catalog.Change) error
 	CheckSelector(token catalog.Token) error
+	HasTokenLease() bool
 	CheckTokenLease() error
 	BindRevocations(ctx context.Context) error
 }
@@ -86,6 +88,7 @@ type Authorizer struct {
 	Provider *Provider
 
 	adminHash []byte
+	allScopes []string
 	catalog   Catalog
 	clock     clock.Clock
 }
@@ -93,7 +96,7 @@ type Authorizer struct {
 // NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty. A node that has no cluster
 // yet passes no Catalog, and accepts adminToken alone.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
-	a := &Authorizer{catalog: c, clock: clk, Latest: clk.Now}
+	a := &Authorizer{catalog: c, clock: clk, Latest: clk.Now, allScopes: []string{string(rest.Admin)}}
 	a.Ago = func(age time.Duration) int64 { return clk.Now().Add(-age).UnixMilli() }
 	if adminToken != "" {
 		a.adminHash = hash(adminToken)
@@ -158,28 +161,58 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	if rest.IsRuleOutput(r) && !admin && !slices.Contains(token.Scopes, string(rest.Rules)) {
 		r.Header.Del(client.RuleOutputHeader) // Its points are then a sender's, and the answer says which were dropped.
 	}
+	if denial := checkScope(&token, need, named); denial != nil {
+		return Caller{}, denial
+	}
 	switch {
-	case !admin && !slices.Contains(token.Scopes, string(need)):
-		return Caller{}, deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
-			need, strings.Join(token.Scopes, ", "))
 	case !admin && rest.IsVerbatim(r):
 		return Caller{}, deny(http.StatusForbidden, "X-Tidemark-Verbatim needs the admin scope")
-	case token.Tenant != "" && named != "" && named != token.Tenant:
-		return Caller{}, deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
-			token.Tenant)
 	case token.Unconfirmed && (need != rest.Write || rest.IsVerbatim(r) || rest.IsRuleOutput(r)):
 		if denial := a.awaitConfirmation(r.Context(), token.ID); denial != nil {
 			return Caller{}, denial
 		}
 	}
+	id, denial := tenantFor(&token, need, named)
+	if denial != nil {
+		return Caller{}, denial
+	}
+	return Caller{Tenant: id, token: token}, nil
+}
+
+// AuthorizeAtOnce is Authorize and Bind for a live write. It returns nil if those might wait, or deny it.
+func (a *Authorizer) AuthorizeAtOnce(h *rest.Head) *tenant.Caller {
+	offered := credentialOf(h.Authorization, h.APIKey, h.URL)
+	token, ok := a.recognize(offered)
+	if !ok || a.mayBeForgotten(offered) || checkScope(&token, rest.Write, h.Tenant) != nil {
+		return nil
+	}
+	id, denial := tenantFor(&token, rest.Write, h.Tenant)
+	if denial != nil {
+		return nil
+	}
+	return &tenant.Caller{Tenant: id, Generation: a.catalog.Generation(id), Token: token.ID, Catalog: a.catalog}
+}
+
+// checkScope takes the tenant that a request names, if it names one.
+func checkScope(token *catalog.Token, need rest.Scope, named string) *Denial {
+	switch {
+	case !slices.Contains(token.Scopes, string(need)) && !slices.Contains(token.Scopes, string(rest.Admin)):
+		return deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s", need, strings.Join(token.Scopes, ", "))
+	case token.Tenant != "" && named != "" && named != token.Tenant:
+		return deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out", token.Tenant)
+	}
+	return nil
+}
+
+func tenantFor(token *catalog.Token, need rest.Scope, named string) (string, *Denial) {
 	id, err := tenant.Canonical(cmp.Or(token.Tenant, named, tenant.Default))
 	if err == nil && need == rest.Write && tenant.IsSeveral(id) {
 		err = errors.New("a write is for one tenant")
 	}
 	if err != nil {
-		return Caller{}, deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
+		return "", deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
 	}
-	return Caller{Tenant: id, token: token}, nil
+	return id, nil
 }
 
 // Bind fixes the token and the tenant's generation in a request's context, where all that acts on the request judges
@@ -211,21 +244,34 @@ func (a *Authorizer) reportRetry(r *http.Request, named string, denial *Denial) 
 	}
 }
 
-func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (catalog.Token, *Denial) {
-	administrator := catalog.Token{Name: "--admin-token", Scopes: []string{string(rest.Admin)}}
+// recognize returns what a credential stands for, if it is in order and no wait is needed to tell.
+func (a *Authorizer) recognize(offered string) (_ catalog.Token, ok bool) {
 	if a.adminHash == nil {
-		administrator.Name = "anyone"
-		return administrator, nil
+		return catalog.Token{Name: "anyone", Scopes: a.allScopes}, true
 	}
+	sum := hash(offered)
+	if subtle.ConstantTimeCompare(sum, a.adminHash) == 1 {
+		return catalog.Token{Name: "--admin-token", Scopes: a.allScopes}, true
+	}
+	// The lease is asked for first, since it may come with the token's revocation.
+	if a.catalog == nil || offered == "" || (a.Provider != nil && isJWT(offered)) || !a.catalog.HasTokenLease() {
+		return catalog.Token{}, false
+	}
+	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
+	token, _ := a.catalog.Token(id)
+	return token, subtle.ConstantTimeCompare(sum, token.Hash) == 1 && !token.ExpiredAt(a.Latest()) && !token.Suspended
+}
+
+func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (catalog.Token, *Denial) {
 	offered := credential(r)
+	if token, ok := a.recognize(offered); ok {
+		return token, nil
+	}
 	if offered == "" {
 		return catalog.Token{}, deny(http.StatusUnauthorized,
 			"send a token, as a bearer token or as the password of basic authentication")
 	}
 	sum := hash(offered)
-	if subtle.ConstantTimeCompare(sum, a.adminHash) == 1 {
-		return administrator, nil
-	}
 	if a.catalog == nil {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "a node without a cluster takes only its --admin-token")
 	}
@@ -293,20 +339,27 @@ func (a *Authorizer) sync(ctx context.Context) error {
 }
 
 func credential(r *http.Request) string {
-	if _, password, ok := r.BasicAuth(); ok {
-		return password
+	return credentialOf(r.Header.Get("Authorization"), r.Header.Get("Dd-Api-Key"), r.URL)
+}
+
+func credentialOf(authorization, apiKey string, u *url.URL) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if strings.EqualFold(scheme, "Basic") {
+		basic := http.Request{Header: http.Header{"Authorization": {authorization}}}
+		if _, password, ok := basic.BasicAuth(); ok {
+			return password
+		}
 	}
 	// InfluxDB's clients say Token for Bearer.
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token") {
 		return strings.TrimSpace(token)
 	}
-	if strings.HasPrefix(r.URL.Path, "/datadog/") {
-		return cmp.Or(r.Header.Get("Dd-Api-Key"), r.URL.Query().Get("api_key"))
+	if strings.HasPrefix(u.Path, "/datadog/") {
+		return cmp.Or(apiKey, u.Query().Get("api_key"))
 	}
 	// Those of InfluxDB 1 may put the password in the URL too. No other route takes it there, since proxies log URLs.
-	if r.URL.Path == "/write" || r.URL.Path == "/query" {
-		return r.URL.Query().Get("p")
+	if u.Path == "/write" || u.Path == "/query" {
+		return u.Query().Get("p")
 	}
 	return ""
 }

@@ -18,6 +18,7 @@ type oneTokenCatalog struct {
 }
 
 func (c oneTokenCatalog) Token(string) (catalog.Token, bool) { return *c.token, true }
+func (oneTokenCatalog) HasTokenLease() bool                  { return true }
 
 func TestATokenThatOnlyALeapHasExpiredIsToldToTryAgain(t *testing.T) {
 	token := &catalog.Token{Tenant: "team", Scopes: []string{"write"}, ExpiresAt: time.Now().Add(-time.Hour).UnixMilli()}

@@ -20,6 +20,7 @@ type lapsedCatalog struct {
 
 func (c *lapsedCatalog) Token(string) (catalog.Token, bool) { return c.token, c.token.ID != "" }
 func (c *lapsedCatalog) Revoked(string) bool                { return c.token.ID == "" }
+func (*lapsedCatalog) HasTokenLease() bool                  { return false }
 func (*lapsedCatalog) CheckTokenLease() error               { return errors.New("no lease") }
 
 func TestWithoutTheTokenLeaseASenderIsAwaitedUnlessItsTokenIsKnownToBeRevoked(t *testing.T) {

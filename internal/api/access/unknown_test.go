@@ -20,6 +20,7 @@ import (
 
 type unreachableCatalog struct{ Catalog }
 
+func (unreachableCatalog) HasTokenLease() bool                { return true }
 func (unreachableCatalog) Token(string) (catalog.Token, bool) { return catalog.Token{}, false }
 func (unreachableCatalog) Revoked(string) bool                { return false }
 func (unreachableCatalog) Sync(context.Context) error         { return context.DeadlineExceeded }

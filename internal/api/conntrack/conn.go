@@ -42,8 +42,9 @@ type conn struct {
 	written   atomic.Bool  // something has been sent on it
 	// spoke says that its client has sent something, and asked that a request has begun or never will.
 	spoke, asked atomic.Bool
-	// filled is when its request had filled the socket, by the Listener's time, or 0 if it had not.
-	filled atomic.Int64
+	// filled is when its request had filled the socket or was ready for a sweep, by the Listener's time, or else 0.
+	// arrived is the same, for as long as nothing more has been read.
+	filled, arrived atomic.Int64
 	// handshaking says that it is secure and has not yet made a request. hasTurn says that it is working on that.
 	handshaking, hasTurn atomic.Bool
 	// justAnswered says that it has not waited for its client since it last answered.
@@ -203,6 +204,7 @@ func (c *conn) charge(bytes int64) {
 // awaitRequest drops the charges and the date of the last request.
 func (c *conn) awaitRequest() {
 	c.filled.Store(0)
+	c.arrived.Store(0)
 	c.resetCharge(0, headerFactor)
 }
 
@@ -237,14 +239,19 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		c.cleared.Store(round)
 	}
 	// Even reading the headers can let the sender go on, and the kernel then forgets how long the request has waited.
-	if c.factor.Load() == headerFactor && c.filled.Load() == 0 && mayBeFull(int32(fd)) {
-		c.filled.Store(int64(c.listener.now() - sinceLastData(int32(fd))))
+	// A sweep has seen that bytes are there, and its request will ask for their age in any case.
+	var arrived time.Duration
+	if c.factor.Load() == headerFactor && c.filled.Load() == 0 && (c.reach == ToKernel || mayBeFull(int32(fd))) {
+		arrived = c.listener.now() - sinceLastData(int32(fd))
 	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
 		c.n, c.err = receive(int32(fd), c.buffer, 0)
 	}
 	if c.err != syscall.EAGAIN {
 		c.readInRound += max(c.n, 0)
+		if c.arrived.Store(int64(arrived)); arrived != 0 {
+			c.filled.Store(int64(arrived))
+		}
 		return true
 	}
 	c.cleared.Store(round)
@@ -256,6 +263,9 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 // hungUp reports whether the next read would find that the client has closed or reset the connection.
 func (c *conn) hungUp() (gone bool) {
 	c.control(func(fd int32) { // If this end is closed, its request has been cancelled.
+		if set := c.handle.Load().set; set != nil && !set.mayHaveHungUp(fd) {
+			return
+		}
 		var next [1]byte
 		n, err := receive(fd, next[:], syscall.MSG_PEEK)
 		gone = (n == 0 && err == nil) || err == syscall.ECONNRESET

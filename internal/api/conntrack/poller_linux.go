@@ -12,11 +12,17 @@ import (
 
 // A poller is a level-triggered epoll instance that nobody waits on.
 type poller struct {
-	fd     int
-	events []unix.EpollEvent
+	fd int
+	// interest is what it reports, besides errors and resets.
+	interest uint32
+	events   []unix.EpollEvent
 }
 
-func (p *poller) open() (err error) {
+// What a poller may be asked to report.
+const bytesOrHangUp, hangUp = unix.EPOLLIN, unix.EPOLLRDHUP
+
+func (p *poller) open(interest uint32) (err error) {
+	p.interest = interest
 	p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	return err
 }
@@ -24,20 +30,26 @@ func (p *poller) open() (err error) {
 func (p *poller) close() { _ = unix.Close(p.fd) }
 
 func (p *poller) add(fd int32) error {
-	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, int(fd), &unix.EpollEvent{Events: p.interest, Fd: fd})
 }
 
 // remove cannot fail for an open descriptor that has been added.
 func (p *poller) remove(fd int32) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, int(fd), nil) }
 
-func (p *poller) readable(most int, visit func(fd int32)) {
-	p.events = slices.Grow(p.events[:0], most)[:most]
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), uintptr(most), 0, 0, 0)
-	if errno != 0 {
-		return // It was interrupted, and the next call reports the same sockets.
-	}
-	for _, e := range p.events[:n] {
-		visit(e.Fd)
+// ready visits the sockets that have something to report, and reports false if it cannot tell.
+func (p *poller) ready(visit func(fd int32)) bool {
+	for size := max(len(p.events), 64); ; size *= 2 {
+		p.events = slices.Grow(p.events[:0], size)[:size]
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), uintptr(size), 0, 0, 0)
+		if errno != 0 {
+			return false
+		}
+		if int(n) < size {
+			for _, e := range p.events[:n] {
+				visit(e.Fd)
+			}
+			return true
+		}
 	}
 }
 

@@ -7,14 +7,16 @@ import (
 	"syscall"
 )
 
+const bytesOrHangUp, hangUp = 0, 0
+
 // A poller cannot be opened here, so its other methods are never called.
 type poller struct{}
 
-func (*poller) open() error                  { return errors.ErrUnsupported }
-func (*poller) close()                       {}
-func (*poller) add(int32) error              { return errors.ErrUnsupported }
-func (*poller) remove(int32)                 {}
-func (*poller) readable(int, func(fd int32)) {}
+func (*poller) open(uint32) error         { return errors.ErrUnsupported }
+func (*poller) close()                    {}
+func (*poller) add(int32) error           { return errors.ErrUnsupported }
+func (*poller) remove(int32)              {}
+func (*poller) ready(func(fd int32)) bool { return false }
 
 func receive(fd int32, p []byte, flags int) (int, error) {
 	n, _, err := syscall.Recvfrom(int(fd), p, flags)

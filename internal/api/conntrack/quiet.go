@@ -2,7 +2,10 @@ package conntrack
 
 import (
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // A QuietSet holds connections whose requests wake no thread, and are found by asking. Its owner must ask every few
@@ -11,6 +14,19 @@ type QuietSet struct {
 	mu      sync.Mutex
 	poller  poller
 	members map[int32]Member // by descriptor; nil once the set is closed
+
+	// hangUps watches the same sockets, and hungUp is what it has reported lately.
+	hangUps poller
+	hungUp  atomic.Pointer[hungUp]
+}
+
+// A write asks twice whether its sender has hung up, and a sweep's writes ask one after another. So one answer of the
+// kernel's serves them all for hangUpsLast, as if a hang-up had taken that much longer to arrive.
+const hangUpsLast = 250 * time.Microsecond
+
+type hungUp struct {
+	asked time.Time
+	fds   []int32 // sorted
 }
 
 // A Member is what the owner of a QuietSet knows a connection by.
@@ -22,7 +38,14 @@ type Member interface {
 // NewQuietSet returns an empty set. Its error is errors.ErrUnsupported on any system but Linux.
 func NewQuietSet() (*QuietSet, error) {
 	q := &QuietSet{members: map[int32]Member{}}
-	return q, q.poller.open()
+	if err := q.poller.open(bytesOrHangUp); err != nil {
+		return nil, err
+	}
+	if err := q.hangUps.open(hangUp); err != nil {
+		q.poller.close()
+		return nil, err
+	}
+	return q, nil
 }
 
 // Add adds a connection of a Listener, unless it is in the set already. No read or write may be under way.
@@ -36,9 +59,26 @@ func (q *QuietSet) Readable(dst []Member) []Member {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.members) > 0 {
-		q.poller.readable(len(q.members), func(fd int32) { dst = append(dst, q.members[fd]) })
+		q.poller.ready(func(fd int32) { dst = append(dst, q.members[fd]) }) // If it fails, the next call finds the same.
 	}
 	return dst
+}
+
+// mayHaveHungUp reports false only if the client of a socket in the set has not.
+func (q *QuietSet) mayHaveHungUp(fd int32) bool {
+	known := q.hungUp.Load()
+	if known == nil || time.Since(known.asked) > hangUpsLast {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		known = &hungUp{asked: time.Now()}
+		if q.members == nil || !q.hangUps.ready(func(fd int32) { known.fds = append(known.fds, fd) }) {
+			return true
+		}
+		slices.Sort(known.fds)
+		q.hungUp.Store(known)
+	}
+	_, found := slices.BinarySearch(known.fds, fd)
+	return found
 }
 
 // Close ends the set. Its connections stay open.
@@ -47,6 +87,7 @@ func (q *QuietSet) Close() {
 	defer q.mu.Unlock()
 	q.members = nil
 	q.poller.close()
+	q.hangUps.close()
 }
 
 func (q *QuietSet) watch(h *handle) error {
@@ -58,7 +99,12 @@ func (q *QuietSet) watch(h *handle) error {
 	if err := q.poller.add(h.fd); err != nil {
 		return err
 	}
+	if err := q.hangUps.add(h.fd); err != nil {
+		q.poller.remove(h.fd)
+		return err
+	}
 	q.members[h.fd] = h.member
+	q.hungUp.Store(nil)
 	return nil
 }
 
@@ -67,6 +113,7 @@ func (q *QuietSet) forget(h *handle) {
 	defer q.mu.Unlock()
 	if q.members != nil {
 		q.poller.remove(h.fd)
+		q.hangUps.remove(h.fd)
 		delete(q.members, h.fd)
 	}
 }

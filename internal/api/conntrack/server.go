@@ -38,11 +38,27 @@ func ConfigureServer(server *http.Server) {
 		}
 		c.setKeepAlive(w, r)
 		handler.ServeHTTP(w, r)
-		c.wholeSince.Store(0)
-		c.cleared.Store(c.listener.round.Load())
-		c.seen.Store(false)
+		c.endRequest()
 	})
 }
+
+func (c *conn) endRequest() {
+	c.wholeSince.Store(0)
+	c.cleared.Store(c.listener.round.Load())
+	c.seen.Store(false)
+}
+
+// BeginWrite and EndWrite surround a tenant's request that the server's handler does not see, whose head is short.
+// BeginWrite reports whether the connection may carry another.
+func BeginWrite(accepted net.Conn, tenant string, headBytes int) (keepAlive bool) {
+	c := unwrap(accepted)
+	c.beginRequest(int64(headBytes))
+	c.identify(tenant)
+	return c.mayKeepAlive()
+}
+
+// EndWrite precedes the answer.
+func EndWrite(accepted net.Conn) { unwrap(accepted).endRequest() }
 
 // begin returns the context of a new connection.
 func (c *conn) begin(ctx context.Context, secure bool) context.Context {
@@ -83,12 +99,14 @@ func headerBytes(r *http.Request) int64 {
 // setKeepAlive decides whether the answer is the last on its connection. While a connection is idle, net/http keeps the
 // first line of its last request. It is not charged for that, so the line must be short.
 func (c *conn) setKeepAlive(w http.ResponseWriter, r *http.Request) {
-	if !c.spent && len(r.Method)+len(r.RequestURI) <= largestWriteHeader && c.listener.mayKeepAlive(c.tenant) {
+	if len(r.Method)+len(r.RequestURI) <= largestWriteHeader && c.mayKeepAlive() {
 		w.Header().Del("Connection")
 	} else {
 		w.Header().Set("Connection", "close")
 	}
 }
+
+func (c *conn) mayKeepAlive() bool { return !c.spent && c.listener.mayKeepAlive(c.tenant) }
 
 // CloseAfterAnswer makes the answer to a request the last on its connection. Call it before writing the answer.
 func CloseAfterAnswer(w http.ResponseWriter, r *http.Request) {
@@ -105,7 +123,16 @@ func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 	if !ok || (c.isMultiplexed() && sharesConn(r.Context())) || c.tenant == tenant {
 		return
 	}
+	c.identify(tenant)
+	c.setKeepAlive(w, r)
+}
+
+func (c *conn) identify(tenant string) {
+	if c.tenant == tenant {
+		return
+	}
 	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
 	if _, open := c.listener.conns[c]; open {
 		if c.tenant == "" {
 			c.listener.opened[tenant]++
@@ -114,8 +141,6 @@ func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 		c.tenant = tenant
 		c.listener.count(c, 1)
 	}
-	c.listener.mu.Unlock()
-	c.setKeepAlive(w, r)
 }
 
 // ChargeBody counts the body of a request against its connection, for a handler that reads it as a form.
@@ -148,7 +173,9 @@ func CancelIfGone(ctx context.Context) {
 // Age returns how long ago the last bytes of the request whose context this is reached the machine. On a node that is short
 // of processor time, that may be seconds before its handler ran. It is 0 if there is no telling.
 func Age(ctx context.Context) (age time.Duration) {
-	if c, ok := ctx.Value(key{}).(*conn); ok {
+	if c, ok := ctx.Value(key{}).(*conn); ok && c.arrived.Load() != 0 && !c.isMultiplexed() {
+		age = c.listener.now() - time.Duration(c.arrived.Load())
+	} else if ok {
 		c.control(func(fd int32) { age = sinceLastData(fd) })
 	}
 	return age

@@ -11,51 +11,60 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// datadog serves one of Datadog's endpoints, given its decoders for JSON and for any other content.
-func (h handlers) datadog(ofJSON, ofOther decode.Decoder) func(http.ResponseWriter, *http.Request, string) {
-	return func(w http.ResponseWriter, r *http.Request, tenant string) {
-		decoder := ofOther
-		if strings.Contains(r.Header.Get("Content-Type"), "json") {
-			decoder = ofJSON
+// datadog returns the protocol of one of Datadog's endpoints, given its decoders for JSON and for any other content.
+func datadog(ofJSON, ofOther decode.Decoder) *protocol {
+	decoder := func(h *rest.Head) (decode.Decoder, error) {
+		if strings.Contains(h.ContentType, "json") {
+			return ofJSON, nil
 		}
-		written, err := h.accept(r, tenant, decoder, decode.Identity)
-		if err != nil {
-			status := prepareFailure(w, r, err)
-			if status == http.StatusUnsupportedMediaType {
-				status = http.StatusBadRequest // The Agent would send it again for ever.
-			}
-			rest.JSON(w, status, object{"errors": []string{explain(err)}})
-			return
-		}
-		answer := object{"status": "ok"}
-		if strings.Contains(r.URL.Path, "/v2/") { // A client of version 1 takes even an empty list for a failure.
-			answer = object{"errors": []string{}}
-		}
-		if written.Warning != "" {
-			answer["warnings"] = []string{written.Warning}
-		}
-		rest.JSON(w, http.StatusAccepted, answer)
+		return ofOther, nil
 	}
+	return &protocol{decoder, decode.Identity, answerDatadog}
 }
 
-func isDatadog(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/datadog/") }
+func answerDatadog(w http.ResponseWriter, e *exchange) {
+	if e.err != nil {
+		status := prepareFailure(w, e.err)
+		if status == http.StatusUnsupportedMediaType {
+			status = http.StatusBadRequest // The Agent would send it again for ever.
+		}
+		rest.JSON(w, status, object{"errors": []string{explain(e.err)}})
+		return
+	}
+	var answer struct {
+		Errors   []string `json:"errors,omitzero"`
+		Status   string   `json:"status,omitzero"`
+		Warnings []string `json:"warnings,omitzero"`
+	}
+	if strings.Contains(e.URL.Path, "/v2/") {
+		answer.Errors = []string{}
+	} else { // A client of version 1 takes even an empty list for a failure.
+		answer.Status = "ok"
+	}
+	if e.written.Warning != "" {
+		answer.Warnings = []string{e.written.Warning}
+	}
+	rest.JSON(w, http.StatusAccepted, answer)
+}
+
+func isDatadog(h *rest.Head) bool { return strings.HasPrefix(h.URL.Path, "/datadog/") }
 
 const datadogHostPath = "/datadog/intake/"
 
 // announcesHost reports whether a request may have a host's tags. It has no points, so it must hold no watermark.
-func announcesHost(r *http.Request) bool { return strings.Contains(r.URL.Path, datadogHostPath) }
+func announcesHost(h *rest.Head) bool { return strings.Contains(h.URL.Path, datadogHostPath) }
 
 // paceOf returns what a sender needs of its tenant's settings, if that is more than the defaults give.
-func paceOf(r *http.Request) tenant.Pace {
-	if isDatadog(r) && (r.Header.Get("Dd-Agent-Version") != "" || strings.HasPrefix(r.UserAgent(), "datadog-agent/")) {
+func paceOf(h *rest.Head) tenant.Pace {
+	if isDatadog(h) && (h.AgentVersion != "" || strings.HasPrefix(h.UserAgent, "datadog-agent/")) {
 		return tenant.DatadogPace()
 	}
 	return tenant.Pace{}
 }
 
 // isDatadogLibrary reports whether the sender is one of Datadog's API clients, which drop what they cannot send at once.
-func isDatadogLibrary(r *http.Request) bool {
-	return isDatadog(r) && (strings.HasPrefix(r.UserAgent(), "datadog-api-client") || strings.HasPrefix(r.UserAgent(), "datadogpy"))
+func isDatadogLibrary(h *rest.Head) bool {
+	return isDatadog(h) && (strings.HasPrefix(h.UserAgent, "datadog-api-client") || strings.HasPrefix(h.UserAgent, "datadogpy"))
 }
 
 // DatadogHandshake returns the endpoints at which Datadog's Agent checks its key, and sends what is no metric. They

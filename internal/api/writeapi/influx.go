@@ -14,15 +14,14 @@ import (
 // influxVersion is the release of InfluxDB 1 whose answers these are. Some clients refuse a server that names none.
 const influxVersion = "1.8.10"
 
-// acceptLines takes the tenant as every other route does, and passes over the org that clients insist on.
-func (h handlers) acceptLines(r *http.Request, tenant string) error {
-	query := r.URL.Query()
+// lineDecoder passes over the org that clients insist on. The tenant is found as for every other route.
+func lineDecoder(h *rest.Head) (decode.Decoder, error) {
+	query := h.URL.Query()
 	decoder, err := decode.LineProtocol(query.Get("precision"), bucketOf(query))
 	if err != nil {
-		return decode.Invalid(err)
+		return nil, decode.Invalid(err)
 	}
-	_, err = h.accept(r, tenant, decoder, decode.Identity)
-	return err
+	return decoder, nil
 }
 
 // bucketOf names a database and retention policy of InfluxDB 1 as InfluxDB 2 does, so a sender may change its API.
@@ -34,13 +33,13 @@ func bucketOf(query url.Values) string {
 	return strings.TrimSuffix(bucket, "/autogen")
 }
 
-func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string) {
-	err := h.acceptLines(r, tenant)
+func answerInflux2(w http.ResponseWriter, e *exchange) {
+	err := e.err
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	status := prepareFailure(w, r, err)
+	status := prepareFailure(w, err)
 	code := "invalid"
 	switch status {
 	case http.StatusServiceUnavailable:
@@ -53,14 +52,14 @@ func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string)
 	rest.JSON(w, status, object{"code": code, "message": explain(err)})
 }
 
-func (h handlers) influx1(w http.ResponseWriter, r *http.Request, tenant string) {
+func answerInflux1(w http.ResponseWriter, e *exchange) {
 	w.Header().Set("X-Influxdb-Version", influxVersion)
-	err := h.acceptLines(r, tenant)
+	err := e.err
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	status := prepareFailure(w, r, err)
+	status := prepareFailure(w, err)
 	message := explain(err)
 	if status == http.StatusBadRequest {
 		// Older releases of Telegraf send a request again for ever, unless they find these words.

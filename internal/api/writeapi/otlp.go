@@ -15,31 +15,38 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
-// otlp answers a request with bad points with 400, not with a partial success, because 2xx says that all is stored.
-func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
-	var reply otlpReply
-	decoder := decode.OTLP
-	switch kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind {
+func otlpDecoder(h *rest.Head) (decode.Decoder, error) {
+	switch mediaType(h) {
 	case protobuf:
+		return decode.OTLP, nil
 	case "application/json":
-		reply.json = true
-		decoder = decode.OTLPJSON
-	default:
-		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
+		return decode.OTLPJSON, nil
+	}
+	return nil, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, h.ContentType, protobuf)
+}
+
+func mediaType(h *rest.Head) string {
+	if h.ContentType == protobuf {
+		return protobuf
+	}
+	kind, _, _ := mime.ParseMediaType(h.ContentType)
+	return kind
+}
+
+// answerOTLP gives a request with bad points 400, and no partial success, because 2xx says that all is stored.
+func answerOTLP(w http.ResponseWriter, e *exchange) {
+	kind := mediaType(&e.Head)
+	reply := otlpReply{json: kind == "application/json"}
+	if e.err == nil {
+		reply.success(w, strings.ToValidUTF8(e.written.Warning, "?"))
 		return
 	}
-	began := time.Now()
-	written, err := h.accept(r, tenant, decoder, decode.Identity)
-	if err != nil {
-		err = withinExportTimeout(err, time.Since(began))
-		if _, isGRPC := r.Body.(*grpcMessage); isGRPC {
-			fail(w, r, err)
-			return
-		}
-		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
+	err := withinExportTimeout(e.err, time.Since(e.began))
+	if e.grpc || (kind != protobuf && !reply.json) {
+		fail(w, err)
 		return
 	}
-	reply.success(w, strings.ToValidUTF8(written.Warning, "?"))
+	reply.failure(w, prepareFailure(w, err), strings.ToValidUTF8(explain(err), "?"))
 }
 
 // withinExportTimeout shortens the Retry-After of a refusal. An SDK gives an export ten seconds, retries included, and

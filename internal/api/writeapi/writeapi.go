@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -49,62 +50,155 @@ type Intake interface {
 	Accept(ctx context.Context, r intake.Request) (intake.Written, error)
 }
 
-// Routes returns the write endpoints.
-func Routes(in Intake) []rest.Route {
-	h := handlers{in}
-	return []rest.Route{
-		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
-		{Pattern: "POST /v1/metrics", Scope: rest.Write, Serve: h.otlp},
-		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx2},
-		{Pattern: "POST /datadog/api/v1/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogJSON)},
-		{Pattern: "POST /datadog/api/v2/series", Scope: rest.Write, Serve: h.datadog(decode.DatadogJSON, decode.DatadogSeries)},
-		{Pattern: "POST /datadog/api/beta/sketches", Scope: rest.Write, Serve: h.datadog(decode.DatadogSketches, decode.DatadogSketches)},
-		{Pattern: "POST /datadog/api/v1/check_run", Scope: rest.Write, Serve: h.datadog(decode.DatadogChecks, decode.DatadogChecks)},
-		{Pattern: "POST " + datadogHostPath, Scope: rest.Write, Serve: h.datadog(decode.DatadogHost, decode.DatadogHost)},
+// A protocol is what one endpoint's senders speak.
+type protocol struct {
+	// decoder goes by the request's headers and parameters. usual is the compression of a request that names none.
+	decoder func(*rest.Head) (decode.Decoder, error)
+	usual   decode.Encoding
+	answer  func(http.ResponseWriter, *exchange)
+}
+
+type endpoint struct {
+	path string
+	*protocol
+}
+
+func endpoints() []endpoint {
+	remoteWrite := &protocol{remoteWriteDecoder, decode.Snappy, answerRemoteWrite}
+	otlp := &protocol{otlpDecoder, decode.Identity, answerOTLP}
+	return []endpoint{
+		{"/api/v1/write", remoteWrite},
+		{"/v1/metrics", otlp},
+		{"/api/v2/write", &protocol{lineDecoder, decode.Identity, answerInflux2}},
+		{"/datadog/api/v1/series", datadog(decode.DatadogJSON, decode.DatadogJSON)},
+		{"/datadog/api/v2/series", datadog(decode.DatadogJSON, decode.DatadogSeries)},
+		{"/datadog/api/beta/sketches", datadog(decode.DatadogSketches, decode.DatadogSketches)},
+		{"/datadog/api/v1/check_run", datadog(decode.DatadogChecks, decode.DatadogChecks)},
+		{datadogHostPath, datadog(decode.DatadogHost, decode.DatadogHost)},
 
 		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.
-		{Pattern: "POST /api/v1/push", Scope: rest.Write, Serve: h.remoteWrite},
-		{Pattern: "POST /otlp/v1/metrics", Scope: rest.Write, Serve: h.otlp},
-		{Pattern: "POST /api/v1/otlp/v1/metrics", Scope: rest.Write, Serve: h.otlp},
-		{Pattern: "POST /write", Scope: rest.Write, Serve: h.influx1},
+		{"/api/v1/push", remoteWrite},
+		{"/otlp/v1/metrics", otlp},
+		{"/api/v1/otlp/v1/metrics", otlp},
+		{"/write", &protocol{lineDecoder, decode.Identity, answerInflux1}},
 	}
+}
+
+// protocolsByPath also has the paths that api.Handler adds.
+func protocolsByPath() map[string]*protocol {
+	byPath := map[string]*protocol{}
+	for _, e := range endpoints() {
+		if byPath[e.path] = e.protocol; strings.HasPrefix(e.path, "/api/v1/") {
+			byPath["/prometheus"+e.path] = e.protocol
+		}
+	}
+	return byPath
+}
+
+// Routes returns the write endpoints.
+func Routes(in Intake) (routes []rest.Route) {
+	for _, e := range endpoints() {
+		serve := func(w http.ResponseWriter, r *http.Request, tenant string) { e.serve(in, w, r, tenant) }
+		routes = append(routes, rest.Route{Pattern: "POST " + e.path, Scope: rest.Write, Serve: serve})
+	}
+	return routes
 }
 
 // IsWrite returns a function that reports whether a path is one of the write endpoints'.
 func IsWrite() func(path string) bool {
-	paths := map[string]bool{}
-	for _, route := range Routes(nil) {
-		paths[strings.TrimPrefix(route.Pattern, "POST ")] = true
-	}
-	return func(path string) bool { return paths[strings.TrimPrefix(path, "/prometheus")] }
+	byPath := protocolsByPath()
+	return func(path string) bool { return byPath[path] != nil }
 }
 
-type handlers struct{ intake Intake }
+// An exchange is one write, from its head to its answer.
+type exchange struct {
+	rest.Head
+	protocol       *protocol
+	tenant         string
+	backfill, grpc bool
+	began          time.Time
 
-func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant string) {
-	second, err := isRemoteWrite2(r.Header.Get("Content-Type"))
-	if err != nil {
-		fail(w, r, err)
+	written intake.Written
+	err     error
+}
+
+func (p *protocol) serve(in Intake, w http.ResponseWriter, r *http.Request, tenant string) {
+	e := exchange{Head: rest.HeadOf(r), protocol: p, tenant: tenant, backfill: rest.IsBackfill(r)}
+	var request intake.Request
+	e.err = e.describe(r.Context(), r.Body, &request)
+	request.Verbatim, request.RuleOutput, request.Task = rest.IsVerbatim(r), rest.IsRuleOutput(r), writeloop.TaskOf(r.Context())
+	if message, isGRPC := r.Body.(*grpcMessage); isGRPC {
+		e.grpc, request.ReadPrefix, request.Addressing.GRPCPort = true, message.readPrefix, grpcPort(r)
+	}
+	if e.err == nil {
+		e.written, e.err = in.Accept(r.Context(), request)
+	}
+	e.drain(r.Context(), r.Body)
+	p.answer(w, &e)
+}
+
+// describe tells the intake what the head says.
+func (e *exchange) describe(ctx context.Context, body io.Reader, r *intake.Request) (err error) {
+	h := &e.Head
+	e.began = time.Now()
+	if r.Decoder, err = e.protocol.decoder(h); err != nil {
+		return err
+	}
+	if h.URL.RawQuery != "" && h.URL.Query().Has(rest.ExtraLabel) {
+		return errExtraLabel
+	}
+	if r.Encoding, err = decode.ParseEncoding(h.ContentEncoding, e.protocol.usual); err != nil {
+		return err
+	}
+	r.Tenant, r.Body, r.Length = e.tenant, body, h.Length
+	var client netip.Addr
+	r.Addressing, client = addressingOf(h)
+	// The connection's own address may be one of several load balancers', and all the programs of one machine share the
+	// loopback address.
+	if r.Sender = sender(h); client.IsValid() && !client.IsLoopback() {
+		r.SenderTag = model.TagAddress(r.Addressing.Client)
+	}
+	r.Backfill, r.Datadog, r.Pace = e.backfill || announcesHost(h), isDatadog(h), paceOf(h)
+	r.MayDrop, r.Anonymous = mayDrop(h), h.UserAgent == ""
+	r.Seen, r.CancelIfGone, r.IfAnswerIsLost = conntrack.MarkSeen, conntrack.CancelIfGone, conntrack.IfAnswerIsLost
+	r.Age, r.FirstAge, r.BodyRead = conntrack.Age, conntrack.FirstAge, func() { conntrack.BodyRead(ctx) }
+	return nil
+}
+
+// drain must precede the answer. A sender whose body is left unread sees a broken connection, and not why it was refused.
+func (e *exchange) drain(ctx context.Context, body io.Reader) {
+	const mostDrained = 4 * decode.MaxBodyBytes
+	if e.err == nil {
 		return
 	}
-	decoder := decode.RemoteWrite1
-	if second {
-		decoder = decode.RemoteWrite2
+	if conntrack.MarkSeen(ctx); e.Length <= mostDrained {
+		_, _ = io.CopyN(io.Discard, body, mostDrained)
 	}
-	written, err := h.accept(r, tenant, decoder, decode.Snappy)
-	if rest.IsBackfill(r) {
+}
+
+func remoteWriteDecoder(h *rest.Head) (decode.Decoder, error) {
+	second, err := isRemoteWrite2(h.ContentType)
+	if second {
+		return decode.RemoteWrite2, nil
+	}
+	return decode.RemoteWrite1, err
+}
+
+func answerRemoteWrite(w http.ResponseWriter, e *exchange) {
+	written := &e.written
+	if e.backfill {
 		w.Header().Set(client.StoredHeader, strconv.Itoa(written.Points+written.Histograms))
 		w.Header().Set(client.ConflictingHeader, strconv.Itoa(written.Conflicting))
 		w.Header().Set(client.DroppedHeader, strconv.Itoa(written.Dropped.Points+written.Dropped.Histograms))
 	}
-	if second {
+	if second, _ := isRemoteWrite2(e.ContentType); second {
 		// Prometheus takes a count that falls short for a failure, so what the tenant has chosen to drop is included.
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points+written.Dropped.Points))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms+written.Dropped.Histograms))
 		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", strconv.Itoa(written.Exemplars+written.Dropped.Exemplars))
 	}
-	if err != nil {
-		fail(w, r, err)
+	if e.err != nil {
+		fail(w, e.err)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
@@ -112,39 +206,17 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 
 func isRemoteWrite2(contentType string) (bool, error) {
 	const first, second = "prometheus.WriteRequest", "io.prometheus.write.v2.Request"
-	if contentType == protobuf || contentType == "" {
+	switch contentType {
+	case protobuf, "":
 		return false, nil
+	case protobuf + ";proto=" + second:
+		return true, nil
 	}
 	kind, params, err := mime.ParseMediaType(contentType)
 	if message := params["proto"]; err == nil && kind == protobuf && (message == "" || message == first || message == second) {
 		return message == second, nil
 	}
 	return false, fmt.Errorf("%w: Content-Type is %.100q; use %s, with proto=%s for remote write 2.0", decode.ErrUnsupported, contentType, protobuf, second)
-}
-
-// accept hands a request to the intake. usual is its compression if it names none.
-func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder, usual decode.Encoding) (intake.Written, error) {
-	if r.URL.Query().Has(rest.ExtraLabel) {
-		return intake.Written{}, errExtraLabel
-	}
-	encoding, err := decode.ParseEncoding(r.Header.Get("Content-Encoding"), usual)
-	if err != nil {
-		return intake.Written{}, err
-	}
-	var readPrefix func() (int64, decode.Encoding, error)
-	if message, isGRPC := r.Body.(*grpcMessage); isGRPC {
-		readPrefix = message.readPrefix
-	}
-	return h.intake.Accept(r.Context(), intake.Request{
-		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Verbatim: rest.IsVerbatim(r),
-		Backfill: rest.IsBackfill(r) || announcesHost(r), Datadog: isDatadog(r),
-		RuleOutput: rest.IsRuleOutput(r),
-		ReadPrefix: readPrefix, Pace: paceOf(r), IfAnswerIsLost: conntrack.IfAnswerIsLost,
-		BodyRead:   func() { conntrack.BodyRead(r.Context()) },
-		Addressing: AddressingOf(r), Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
-		Seen: conntrack.MarkSeen, CancelIfGone: conntrack.CancelIfGone, Age: conntrack.Age, FirstAge: conntrack.FirstAge,
-		MayDrop: mayDrop(r), Anonymous: r.UserAgent() == "", Task: writeloop.TaskOf(r.Context()),
-	})
 }
 
 // keepers are parts of the User-Agents of the programs that send OTLP and keep what they could not send. A custom
@@ -154,11 +226,11 @@ var keepers = []string{
 }
 
 // mayDrop reports whether the sender may be a library without a queue. A gap in any other's series is real, and must page.
-func mayDrop(r *http.Request) bool {
-	if !strings.HasSuffix(r.URL.Path, "/v1/metrics") {
-		return isDatadogLibrary(r)
+func mayDrop(h *rest.Head) bool {
+	if !strings.HasSuffix(h.URL.Path, "/v1/metrics") {
+		return isDatadogLibrary(h)
 	}
-	agent := strings.ToLower(r.UserAgent())
+	agent := strings.ToLower(h.UserAgent)
 	if agent == "" { // An SDK names itself.
 		return false
 	}
@@ -167,68 +239,59 @@ func mayDrop(r *http.Request) bool {
 
 // AddressingOf returns what a request's headers say of its source. A sender that lies can mislead only its own tenant.
 func AddressingOf(r *http.Request) heartbeat.Addressing {
-	given, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
-	client, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
-	return heartbeat.Addressing{
-		Client: ipOf(client), Peer: ipOf(r.RemoteAddr),
-		Name: r.Header.Get("X-Tidemark-Source"), Host: cmp.Or(given, r.Host),
-		Proxied: given != "" || r.Header.Get("X-Forwarded-For") != "", GRPCPort: grpcPort(r),
-	}
+	addressing, _ := addressingOf(new(rest.HeadOf(r)))
+	addressing.GRPCPort = grpcPort(r)
+	return addressing
+}
+
+// addressingOf also returns the address that a load balancer gives, if any does.
+func addressingOf(h *rest.Head) (a heartbeat.Addressing, client netip.Addr) {
+	given, _, _ := strings.Cut(h.ForwardedHost, ",")
+	first, _, _ := strings.Cut(h.ForwardedFor, ",")
+	a = heartbeat.Addressing{Name: h.Source, Host: cmp.Or(given, h.Host), Proxied: given != "" || h.ForwardedFor != ""}
+	a.Client, client = ipOf(first)
+	a.Peer, _ = ipOf(h.RemoteAddr)
+	return a, client
 }
 
 // ipOf returns an address without its port, or nothing if it is no IP address.
-func ipOf(address string) string {
+func ipOf(address string) (string, netip.Addr) {
 	if address == "" {
-		return ""
+		return "", netip.Addr{}
 	}
-	if host, _, err := net.SplitHostPort(address); err == nil {
-		address = host
+	if strings.Contains(address, ":") { // The error for a missing port would be allocated.
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			address = host
+		}
 	}
-	if _, err := netip.ParseAddr(address); err != nil {
-		return ""
+	ip, err := netip.ParseAddr(address)
+	if err != nil {
+		return "", netip.Addr{}
 	}
-	return address
-}
-
-// senderTag stands for the address that a load balancer gives. The connection's own address may be one
-// of several load balancers', and all the programs of one machine share the loopback address.
-func senderTag(r *http.Request) model.SenderTag {
-	first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
-	if first = ipOf(first); first == "" || netip.MustParseAddr(first).IsLoopback() {
-		return 0
-	}
-	return model.TagAddress(first)
+	return address, ip
 }
 
 // sender names who to look at when a request holds a watermark. A sender that lies can mislead only its own tenant.
-func sender(r *http.Request) string {
+func sender(h *rest.Head) string {
 	const longest = 64
-	address := r.RemoteAddr
-	if first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ","); first != "" && len(first) <= longest {
+	address := h.RemoteAddr
+	if first, _, _ := strings.Cut(h.ForwardedFor, ","); first != "" && len(first) <= longest {
 		address = first
 	}
-	if name := r.Header.Get("X-Tidemark-Source"); name != "" && len(name) <= longest {
-		return name + " at " + address
+	if h.Source != "" && len(h.Source) <= longest {
+		return h.Source + " at " + address
 	}
 	return address
 }
 
 // fail answers in plain text, which senders copy into their logs.
-func fail(w http.ResponseWriter, r *http.Request, err error) {
-	http.Error(w, explain(err), prepareFailure(w, r, err))
-}
+func fail(w http.ResponseWriter, err error) { http.Error(w, explain(err), prepareFailure(w, err)) }
 
 // explain returns what a sender is told of an error.
 func explain(err error) string { return rpc.Anonymize(err.Error()) }
 
 // prepareFailure does all that an answer with err needs but its body, and returns its status.
-func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {
-	conntrack.MarkSeen(r.Context())
-	// A sender whose body is left unread sees a broken connection, and not why.
-	const mostDrained = 4 * decode.MaxBodyBytes
-	if r.ContentLength <= mostDrained {
-		_, _ = io.CopyN(io.Discard, r.Body, mostDrained)
-	}
+func prepareFailure(w http.ResponseWriter, err error) (status int) {
 	switch {
 	case !intake.IsFinal(err):
 		seconds := 1.0

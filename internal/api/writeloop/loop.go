@@ -42,9 +42,12 @@ type loop struct {
 	// While the connection is with the sweeper, its goroutine waits to hear from unparked whether it is still usable.
 	sweeper  *sweeper
 	unparked chan bool
-	// swept is the method value of serveSwept, and task is set while that runs.
-	swept func(*convoy.Task)
-	task  *convoy.Task
+	// stage is the next of a swept request, and task is set while one runs. usable says that the connection may carry another.
+	stage  stage
+	task   *convoy.Task
+	usable bool
+	// write is set while the request is in the lane.
+	write Write
 
 	// These are used again for each request.
 	request, blank *http.Request
@@ -57,7 +60,7 @@ type loop struct {
 // closed the connection or given it back.
 func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request) {
 	l.conn, l.buffers = conn, buffers
-	l.accepted, l.unparked, l.swept = original(conn), make(chan bool, 1), l.serveSwept
+	l.accepted, l.unparked = original(conn), make(chan bool, 1)
 	l.state.Store(serving)
 	gaveBack := false
 	defer func() {
@@ -109,12 +112,26 @@ func (l *loop) takeSmallWrite() bool {
 // serve answers a request, and reports whether the connection may carry another.
 func (l *loop) serve() bool {
 	r := l.request
-	l.body.left = r.ContentLength
 	r.Body = &l.body
-	if int64(l.buffers.Reader.Buffered()) < r.ContentLength {
+	l.awaitBody(r.ContentLength)
+	l.server.handler.ServeHTTP(&l.answer, r)
+	usable := l.finish()
+	if rest.IsBackfill(r) { // It waits for no flush, so a sweep would only slow it.
+		l.untilParked = max(l.untilParked, writesToPark)
+	}
+	*r = *l.blank
+	return usable
+}
+
+// awaitBody follows the taking of a request's head.
+func (l *loop) awaitBody(length int64) {
+	if l.body.left = length; int64(l.buffers.Reader.Buffered()) < length {
 		_ = l.conn.SetReadDeadline(time.Now().Add(l.server.ReadTimeout)) // If it is closed, the read says so.
 	}
-	l.server.handler.ServeHTTP(&l.answer, r)
+}
+
+// finish sends the answer, and reports whether the connection may carry another request.
+func (l *loop) finish() bool {
 	if l.body.err != nil || l.server.stopping.Load() {
 		l.answer.header.Set("Connection", "close")
 	}
@@ -132,10 +149,6 @@ func (l *loop) serve() bool {
 		return false
 	}
 	l.untilParked, l.answered = max(0, l.untilParked-1), now
-	if rest.IsBackfill(r) { // It waits for no flush, so a sweep would only slow it.
-		l.untilParked = max(l.untilParked, writesToPark)
-	}
-	*r = *l.blank
 	l.answer.reset()
 	l.server.ConnState(l.conn, http.StateIdle)
 	return true

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
 // maxBodyBytes is the size from which the cost of a request is that of its points. It also bounds what is read in vain
@@ -22,42 +25,103 @@ const maxHeaders = 32
 // isSmallWrite reports whether a request is a write of a known, small length that asks nothing special of the connection.
 func (s *Server) isSmallWrite(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.Proto == "HTTP/1.1" && !r.Close && r.Header["Expect"] == nil &&
-		r.ContentLength > 0 && r.ContentLength <= maxBodyBytes && s.isWrite(r.URL.Path)
+		isSmall(r.ContentLength) && s.isWrite(r.URL.Path)
 }
+
+func isSmall(length int64) bool { return length > 0 && length <= maxBodyBytes }
 
 // A head parses the request line and the headers of one request after another, and reuses its memory.
 type head struct {
-	header http.Header
-	values []string
+	header  http.Header
+	values  []string
+	forLane rest.Head
 	// target is that of the last request, and url is what it means.
 	target string
 	url    *url.URL
 }
 
-// parse fills r from the start of buffered, and returns how many bytes that took. It knows only the plainest form of a
-// POST, in which no two parsers can disagree on where the body ends: every line is printable ASCII and ends with CRLF,
-// the headers are few, none comes twice, and there is a Content-Length. For anything else, or if the head is not all there,
-// it reports false.
-func (h *head) parse(buffered []byte, r *http.Request) (size int, plain bool) {
+// A frame is what a head says of its request besides the headers that are passed on.
+type frame struct {
+	size   int // of the head
+	host   string
+	length int64
+}
+
+// scan reads the head at the start of buffered, and gives visit each header but Host, by its canonical name. It knows only
+// the plainest form of a POST, in which no two parsers can disagree on where the body ends: every line is printable ASCII
+// and ends with CRLF, the headers are few, and there is one Host and one Content-Length. It reports false for anything
+// else, if the head is not all there, or if visit does.
+func (h *head) scan(buffered []byte, visit func(name, value string) bool) (f frame, plain bool) {
 	end := bytes.Index(buffered, []byte("\r\n\r\n"))
 	if end < 0 || !bytes.HasPrefix(buffered, []byte("POST /")) {
+		return f, false
+	}
+	line, lines, whole := cutLine(string(buffered[len("POST ") : end+2]))
+	target, isHTTP1 := strings.CutSuffix(line, " HTTP/1.1")
+	if !whole || !isHTTP1 || !h.parseTarget(target) {
+		return f, false
+	}
+	f.size, f.length = end+4, -1
+	for count := 1; lines != ""; count++ {
+		line, lines, whole = cutLine(lines)
+		name, value, found := strings.Cut(line, ":")
+		name, isName := canonical(name)
+		if value = strings.Trim(value, " "); !whole || !found || !isName || count > maxHeaders || !f.take(name, value) {
+			return f, false
+		}
+		if name != "Host" && !visit(name, value) {
+			return f, false
+		}
+	}
+	return f, f.host != "" && f.length >= 0
+}
+
+// take reports false for a header that only net/http may interpret.
+func (f *frame) take(name, value string) bool {
+	switch name {
+	case "Host":
+		first := f.host == ""
+		f.host = value
+		return first && consistsOf(value, "-._:[]")
+	case "Content-Length":
+		length, err := strconv.ParseUint(value, 10, 31)
+		first := f.length < 0
+		f.length = int64(length)
+		return first && err == nil
+	case "Connection":
+		return strings.EqualFold(value, "keep-alive")
+	}
+	return name != "Transfer-Encoding" && name != "Pragma" && name != "Expect"
+}
+
+// parse fills r from the start of buffered, and returns how many bytes that took. No header may come twice.
+func (h *head) parse(buffered []byte, r *http.Request) (size int, plain bool) {
+	if h.header == nil {
+		h.header = http.Header{}
+	}
+	clear(h.header)
+	clear(h.values) // Each keeps the whole of its head.
+	h.values = h.values[:0]
+	f, plain := h.scan(buffered, func(name, value string) bool {
+		h.values = append(h.values, value)
+		n := len(h.values)
+		h.header[name] = h.values[n-1 : n : n]
+		return len(h.header) == n
+	})
+	if !plain {
 		return 0, false
 	}
-	line, headers, _ := strings.Cut(string(buffered[len("POST "):end+2]), "\r\n")
-	target, proto, _ := strings.Cut(line, " ")
-	if proto != "HTTP/1.1" || !h.parseTarget(target) || !h.parseHeaders(headers) {
-		return 0, false
-	}
-	host := h.header.Get("Host")
-	length, err := strconv.ParseUint(h.header.Get("Content-Length"), 10, 31)
-	if err != nil || !consistsOf(host, "-._:[]") {
-		return 0, false
-	}
-	delete(h.header, "Host")
-	r.Method, r.RequestURI, r.URL = http.MethodPost, target, h.url
-	r.Proto, r.ProtoMajor, r.ProtoMinor = proto, 1, 1
-	r.Host, r.Header, r.ContentLength = host, h.header, int64(length)
-	return end + 4, true
+	r.Method, r.RequestURI, r.URL = http.MethodPost, h.target, h.url
+	r.Proto, r.ProtoMajor, r.ProtoMinor = "HTTP/1.1", 1, 1
+	r.Host, r.Header, r.ContentLength = f.host, h.header, f.length
+	return f.size, true
+}
+
+// parseForLane is parse for a request of which a rest.Head can say all.
+func (h *head) parseForLane(buffered []byte, to *rest.Head) (size int, plain bool) {
+	f, plain := h.scan(buffered, to.Set)
+	to.URL, to.Host, to.Length = h.url, f.host, f.length
+	return f.size, plain
 }
 
 func (h *head) parseTarget(target string) bool {
@@ -65,33 +129,37 @@ func (h *head) parseTarget(target string) bool {
 		h.target = strings.Clone(target)
 		h.url, _ = url.ParseRequestURI(h.target)
 	}
-	return h.url != nil
+	return h.url != nil && !strings.Contains(target, " ")
 }
 
-func (h *head) parseHeaders(lines string) bool {
-	if h.header == nil {
-		h.header = http.Header{}
-	}
-	clear(h.header)
-	clear(h.values) // Each keeps the whole of its head.
-	h.values = h.values[:0]
-	for lines != "" {
-		var line string
-		line, lines, _ = strings.Cut(lines, "\r\n")
-		name, value, found := strings.Cut(line, ":")
-		if !found || !consistsOf(name, "-_") || !printable(value) || len(h.values) == maxHeaders {
-			return false
+// cutLine reports false unless the first line is printable, and ends with CRLF.
+func cutLine(lines string) (line, rest string, whole bool) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	end := 0
+	for ; end+8 <= len(lines); end += 8 {
+		word := binary.LittleEndian.Uint64([]byte(lines[end : end+8]))
+		if ((word-ones*' ')|(word+ones)|word)&highs != 0 { // One of its bytes is below the space, or above the tilde.
+			break
 		}
-		name = http.CanonicalHeaderKey(name)
-		value = strings.Trim(value, " ")
-		if name == "Transfer-Encoding" || name == "Pragma" || (name == "Connection" && !strings.EqualFold(value, "keep-alive")) {
-			return false
-		}
-		h.values = append(h.values, value)
-		n := len(h.values)
-		h.header[name] = h.values[n-1 : n : n]
 	}
-	return len(h.header) == len(h.values)
+	for end < len(lines) && lines[end] >= ' ' && lines[end] <= '~' {
+		end++
+	}
+	rest, whole = strings.CutPrefix(lines[end:], "\r\n")
+	return lines[:end], rest, whole
+}
+
+// canonical reports false unless a header's name has only letters, digits, hyphens and underscores.
+func canonical(name string) (_ string, ok bool) {
+	for i, upper := 0, true; i < len(name); i++ {
+		c := name[i]
+		if (upper && c-'A' < 26) || (!upper && c-'a' < 26) || c == '-' {
+			upper = c == '-'
+			continue
+		}
+		return http.CanonicalHeaderKey(name), consistsOf(name, "-_")
+	}
+	return name, name != ""
 }
 
 // consistsOf reports whether s is not empty, and has only letters, digits and the given punctuation.
@@ -102,15 +170,6 @@ func consistsOf(s, punctuation string) bool {
 		}
 	}
 	return s != ""
-}
-
-func printable(s string) bool {
-	for _, c := range []byte(s) {
-		if c < ' ' || c > '~' {
-			return false
-		}
-	}
-	return true
 }
 
 // A body is the part of a connection that belongs to one request.

@@ -7,13 +7,14 @@
 //
 // On a crowded node even one wake-up for each request is most of its cost, and the request then only waits for the next
 // flush. There a connection is parked between its writes, in a conntrack.QuietSet. [Server.Sweep] looks at that
-// some times for each flush, and serves all that has come as one convoy. The handler is the same either way.
+// some times for each flush, and serves all that has come as one convoy. Its plain writes go to the [Lane] in place of
+// the handler, one stage at a time, and have no http.Request, no timer, and no stack while they wait for the flush.
 //
 // Invariants:
 //   - A connection is parked only while none of its next request has left the kernel, where conntrack's CatchUp sees it.
 //   - One party uses a loop at a time: its goroutine, the sweeper while it is parked, or the task that a sweep started.
 //   - Only net/http ever calls a request malformed. Whatever is not plainly a small write reaches it untouched.
-//   - The handler and the ConnState hook are called for each request, just as net/http would call them.
+//   - The handler or the lane, and the ConnState hook, are called for each request, just as net/http would call them.
 //   - An idle connection keeps a few kilobytes of its requests' headers at most, since conntrack charges it a fixed amount.
 //   - A write's context does not end when its client hangs up after the body. Its handler must ask: see
 //     conntrack.CancelIfGone.
@@ -34,6 +35,9 @@ import (
 // A Server is an http.Server for HTTP/1.1 that serves small writes itself.
 type Server struct {
 	*http.Server
+	// Lane, if it is set before the first sweep, is offered each swept write.
+	Lane Lane
+
 	handler  http.Handler
 	isWrite  func(path string) bool
 	stopping atomic.Bool

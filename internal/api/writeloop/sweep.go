@@ -3,9 +3,7 @@ package writeloop
 import (
 	"context"
 	"errors"
-	"net/http"
 	"os"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +27,6 @@ type Pace func() (wait time.Duration, crowded bool)
 // A sweeper serves the parked connections of a crowded node.
 type sweeper struct {
 	set   *conntrack.QuietSet
-	tasks convoy.Pool
 	ready []conntrack.Member
 	// open says that connections may be parked.
 	open atomic.Bool
@@ -46,7 +43,6 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 	}
 	w := &sweeper{set: set}
 	defer set.Close()
-	defer w.tasks.Close()
 	defer s.unparkAll(w)
 	s.sweeper.Store(w)
 	timer := time.NewTimer(0)
@@ -80,7 +76,8 @@ func (w *sweeper) sweep() {
 	w.ready = w.set.Readable(w.ready[:0])
 	for _, m := range w.ready {
 		if l := m.(*loop); l.state.CompareAndSwap(parked, serving) {
-			w.tasks.Add(&c, l.swept)
+			l.stage = (*loop).read
+			c.Add(l)
 		}
 	}
 	clear(w.ready)
@@ -141,28 +138,11 @@ func (l *loop) hasNothingIn(reach conntrack.Reach) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// serveSwept serves what a sweep has found, if that is a small write. All else is left to the connection's goroutine.
-func (l *loop) serveSwept(t *convoy.Task) {
-	usable := false
-	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
-			l.server.ErrorLog.Printf("http: panic serving %v: %v\n%s", l.conn.RemoteAddr(), cause, debug.Stack())
-		}
-		l.task = nil
-		if !usable || !l.park() {
-			l.unparked <- usable
-		}
-	}()
-	l.task = t
-	if l.hasNothingIn(conntrack.ToKernel) {
-		usable = true
-		return
+// endSwept parks the connection again, or gives it back to its goroutine.
+func (l *loop) endSwept() {
+	if usable := l.usable; !usable || !l.park() {
+		l.unparked <- usable
 	}
-	if !l.takeSmallWrite() {
-		usable, l.untilParked = true, writesToPark
-		return
-	}
-	usable = l.serve()
 }
 
 // BeforeWaiting implements conntrack.Member, so that a slow client delays nobody else.

@@ -17,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
 const (
@@ -259,6 +261,7 @@ func FuzzHead(f *testing.F) {
 	for _, line := range []string{
 		"a_b-c:  d ", "Content-Length: 3", "content-length: 2", "Transfer-Encoding: chunked", "Transfer-Encoding : chunked",
 		"A: b\nTransfer-Encoding: chunked", "A: b\r\n folded", "Connection: close", "Connection: Keep-Alive", "Pragma: no-cache", "Trailer: A",
+		"user-AGENT: a\r\nX-Forwarded-For: 10.0.0.1", "Authorization:\r\nAuthorization: b", "Host: other", "A: 0123456\x7f89",
 	} {
 		f.Add(withHeader(line))
 	}
@@ -266,6 +269,15 @@ func FuzzHead(f *testing.F) {
 		var h head
 		var got http.Request
 		h.parse([]byte(withHeader("Earlier: request")), new(http.Request))
+		var forLane rest.Head
+		if size, plain := h.parseForLane([]byte(text), &forLane); plain {
+			source := strings.NewReader(text)
+			unread := bufio.NewReader(source)
+			want, err := http.ReadRequest(unread)
+			require.NoError(t, err)
+			assert.Equal(t, len(text)-size, source.Len()+unread.Buffered())
+			assert.Equal(t, rest.HeadOf(want), forLane)
+		}
 		size, plain := h.parse([]byte(text), &got)
 		if !plain {
 			return

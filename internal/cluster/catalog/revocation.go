@@ -44,6 +44,9 @@ func (c *Catalog) CheckTokenLease() error {
 	return nil
 }
 
+// HasTokenLease reports whether CheckTokenLease would return nil at once.
+func (c *Catalog) HasTokenLease() bool { return c.tokenLeaseLeft() > 0 }
+
 func (c *Catalog) tokenLeaseLeft() time.Duration {
 	return time.Duration(c.tokensUntil.Load()) - c.cfg.Clock.Mono()
 }
