@@ -12,7 +12,7 @@ Confirmation needs no guess.
 - A rule asks for gaps only in a window in which one of its alerts would become pending, fire or end. The nodes that hold the series answer from their timestamps alone. Nothing is kept about a sender.
 - If a young gap could be the cause, the rule stays at that window, in a lane of its own, and evaluates it again. So the alerts are those of a rule that saw all points at once, if the points come in time.
 - Meanwhile early passes page for the rule's other alerts.
-- A recording rule does not wait. An alert on its series waits for the gaps of its inputs, and is then judged by the recorder's expression.
+- A recording rule does not wait. An alert on its series waits for the gaps of its inputs, and [short records change no alert](short-records.md).
 - A gap does not age while Tidemark itself is out of its sender's reach.
 
 The oracle is `TestFailuresThatNothingSeesStartAndEndNoAlert`. It hides random points for less than the confirmation, and requires the pages of a run in which none was hidden.
@@ -42,6 +42,9 @@ A rule whose alerts stay as they are makes no more queries than before: `TestARu
 In `BenchmarkGaps` the real engine takes 0.4 ms to ask for the gaps of one series, and 3.4 ms for 1,000. The rule itself takes 0.3 and 1.6 ms.
 So those 6,200 queries a second would take about 2.5 cores in all if each read one series. That has not been run on real nodes.
 
+A lane that waits used to try its window, and then run an early pass that began with the same one. The pass now goes first, and the try is left out if each rule still waits. With 3,000 tenants that took the queries from 18.6 to 13.3, and the cores from 0.16 to 0.14, in one run each.
+Remembering a gap until it is confirmed would save most of the rest. We left it, since a true page whose gap was filled would then wait out the whole confirmation.
+
 ## An outside test
 
 A tester who had written none of this compared the default with `confirm_seconds=0`, which is the last release's speed, on three real schedulers with Prometheus's engine. There were 19 alerts and two recorders: thresholds with `for` and `keep_firing_for`, rates, a ratio, `topk`, a join, deltas, and slow and irregular series. Of eight hosts, five came and went without stale markers.
@@ -65,8 +68,7 @@ The gaps of pairs and the notices for each rule were only read, and no real node
 - A series that has never been seen, or that ended with a stale marker.
 - A gap that only hides a breach, or keeps an alert as it is. No alert changes then, so nothing asks.
 - A selector whose check for gaps is over a query's limit goes by the stored points.
-- Which records are short is kept in memory. A new leader [doubts all older records](bugs/u901-a-new-leader-paged-for-the-records-of-a-gap.md), but an alert on a range of them [must have seen the gap](bugs/u902-a-range-of-records-pages-for-a-filled-gap.md).
-- An alert goes by its records, short or not, if their recorder's group was edited since they were made, or if the gap gave a series that the recorder would not have.
+- [Some readers of records](short-records.md#what-it-does-not-cover).
 - Where a rule has no early passes, its other alerts wait with it, and so do rules that read its `ALERTS`.
 
 ## A try during a hold put off the next

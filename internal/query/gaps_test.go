@@ -19,7 +19,7 @@ func askForGaps(t testing.TB, c *querytest.Cluster, text string) []query.Lagging
 	expr, err := query.Prepare(text)
 	require.NoError(t, err)
 	o, at := asRule, time.UnixMilli(afterEpoch(600))
-	o.Outlook = watermark.AskForOverdue(watermark.Span{From: afterEpoch(510), To: afterEpoch(600)}, 15_000)
+	o.Outlook = watermark.AskForOverdue(watermark.Span{From: afterEpoch(510), To: afterEpoch(600)}, 0)
 	a, err := c.Nodes[0].EvaluateRange(t.Context(), "t", expr, at, at, time.Millisecond, o)
 	require.NoError(t, err)
 	require.True(t, a.Complete)

@@ -19,17 +19,20 @@ const firstConfirmRetry = 5000
 type confirmWait struct {
 	window, retryAt, inputsWritten int64
 	wait                           *Wait
+	cause                          *rules.Unconfirmed
 }
 
 // confirmation is zero until an upgrade is finalized, since a tenant can turn it off only then.
 func (s *step) confirmation() rules.Confirmation {
-	entry := s.tenantGroups.entries[s.id]
-	if s.cfg.writesV10() || entry == nil {
+	if s.cfg.writesV10() || s.tenantGroups.entries[s.id] == nil {
 		return rules.Confirmation{}
 	}
 	c := rules.NewConfirmation(&s.outlook, s.tenant.Settings.Confirm(), s.tenant.Settings.Lateness())
-	c.Dependences, c.ShortRecords = s.dependences(), &entry.shortRecords
-	c.ShortRecords.Lead(s.owner.ledSince, s.time.now)
+	// Whoever releases a tenant says that the points which were due by then are not coming.
+	if released := s.owner.Outlook(s.tenant).ReleasedAt; released <= s.outlook.Limit+c.Lateness+farAhead.Milliseconds() {
+		c.Through = max(c.Through, released)
+	}
+	c.Dependences = s.dependences()
 	return c
 }
 
@@ -44,7 +47,7 @@ func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, ca
 	before, interval := s.work.confirm.inputsWrittenAt(state), s.work.group.Interval.Milliseconds()
 	latest := state.Next + (s.outlook.Tenant-1-s.wait()-state.Next)/interval*interval
 	w := &s.work.confirm
-	*w = confirmWait{window: state.Next, inputsWritten: s.inputsWritten(ctx, state, latest), wait: waitf(WaitConfirmation, "%v", cause)}
+	*w = confirmWait{window: state.Next, inputsWritten: s.inputsWritten(ctx, state, latest), wait: waitf(WaitConfirmation, "%v", cause), cause: cause}
 	w.wait.Remedy = "The alert goes on once the points have come, or have been missing for " +
 		s.tenant.Settings.Confirm().Round(time.Second).String() + ". The tenant's confirm_seconds sets that."
 	if s.work.early.due(&s.outlook, s.cfg.Clock.Mono()) || w.inputsWritten != before {
@@ -58,8 +61,24 @@ func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, ca
 	w.retryAt = max(min(s.outlook.Tenant+pause, s.confirmedAt(cause.Due), s.work.early.limitDue), s.outlook.Limit)
 }
 
+// isStillUnconfirmed runs the early pass of a lane that waits, if one is due, and reports whether that has spared the window
+// a try. A pass begins with that window, and so asks all that the try would.
+func (s *step) isStillUnconfirmed(ctx context.Context, state *rulestate.Group) bool {
+	w, early := &s.work.confirm, &s.work.early
+	if w.cause == nil || w.window != state.Next || w.cause.Due <= s.confirmation().Through || !early.due(&s.outlook, s.cfg.Clock.Mono()) {
+		return false
+	}
+	early.progress.ForgetWaits()
+	s.awaitConfirmation(ctx, state, w.cause)
+	if early.progress.AllWait(s.work.group, state) {
+		return true
+	}
+	w.wait = nil
+	return false
+}
+
 // inputsWritten returns the last of a lane's windows, up to a latest, for which all rules that it reads have written.
-// They have for its next window, which has just been evaluated.
+// They have for its next window, which has been tried.
 func (s *step) inputsWritten(ctx context.Context, state *rulestate.Group, latest int64) int64 {
 	if sources := s.notKnownReady(state, latest); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {

@@ -82,7 +82,7 @@ func TestWhatItCostsWhenAllTenantsWaitForConfirmation(t *testing.T) {
 			return queries
 		}
 		assert.InDelta(t, 3, measure("in health", 140), 0.1, "one batch for each window")
-		assert.Less(t, measure("while all wait", 230), 20.0)
+		assert.Less(t, measure("while all wait", 230), 15.0)
 		assert.Len(t, w.nodes[0].replicas[0].state.Groups(), tenants, "each group of the partition has two lanes")
 		assert.Empty(t, pages+w.runTo(270))
 		assert.Len(t, w.nodes[0].replicas[0].state.Groups(), tenants/partitions)

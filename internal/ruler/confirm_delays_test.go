@@ -2,12 +2,14 @@ package ruler
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // A pod reports a crash in its last point, at 101 s.
@@ -56,28 +58,47 @@ func TestARuleThatJoinsAWaitingLanePagesOnTime(t *testing.T) {
 
 // Host a's gap is confirmed at 205 s. The threshold is changed at 130 s, and host b breaches from 140 s on.
 func TestARuleThatIsEditedWhileItWaitsPagesOnTime(t *testing.T) {
-	if knownbug.Open(t, "U512", "the page is late") {
-		return
+	const group = `{name: g, interval: %s, rules: [{alert: Slow, expr: 'sum_over_time(load[10s]) < %d', for: 4s}]}`
+	for _, edit := range []string{fmt.Sprintf(group, "6s", 21), fmt.Sprintf(group, "1s", 20), fmt.Sprintf(group, "7s", 40)} {
+		history := func(confirm *float64) (at int, pages string) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.tenant.Settings.ConfirmSeconds = confirm
+				w.send(`load{host="a"} 0-100=5 900-901=5` + "\n" + `load{host="b"} 0-140=5 140-170=1 170-400=5` + "\n" + `load{host="c"} 0-110=5 110-400=1`)
+				w.runTo(20)
+				w.load(fmt.Sprintf(group, "6s", 20), 0)
+				pages = w.runTo(130)
+				w.load(edit, 0)
+				for at = 131; at < 400 && !strings.Contains(pages, `Slow{host="b"}`); at++ {
+					pages += w.runTo(at)
+				}
+				pages = strings.Join(slices.Sorted(strings.Lines(pages+w.runTo(600))), "")
+			})
+			return at, pages
+		}
+		onTime, want := history(new(0.0))
+		at, pages := history(nil)
+		assert.InDelta(t, onTime, at, 2, edit)
+		assert.Equal(t, want, pages, edit)
 	}
+}
+
+// Host a's first missing point is due at 100 s, and host b's at 170 s.
+func TestAReleaseConfirmsTheGapsThatHaveBegun(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const group = `{name: g, interval: 2s, rules: [{alert: Slow, expr: 'sum_over_time(load[10s]) < %d'}]}`
 		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-100=5 900-901=5` + "\n" + `load{host="b"} 0-140=5 140-400=1`)
-		w.runTo(20)
-		w.load(fmt.Sprintf(group, 20), 0)
-		w.runTo(130)
-		w.load(fmt.Sprintf(group, 21), 0)
-		at := w.pagedAt(`Slow{host="b"}`, 400)
-		assert.NotZero(t, at)
-		assert.Less(t, at, 170, "the page is late")
+		w.send(`load{host="a"} 0-100=5 900-901=5` + "\n" + `load{host="b"} 0-170=5 900-901=5`)
+		w.runTo(70)
+		w.load(`{name: g, interval: 5s, rules: [{alert: Few, expr: 'count_over_time(load[1m]) < 50'}]}`, 0)
+		assert.Empty(t, w.runTo(150))
+		w.releasedAt.Store(w.epoch + 150_000)
+		assert.InDelta(t, 153, w.pagedAt(`Few{host="a"}`, 400), 3)
+		assert.InDelta(t, 276, w.pagedAt(`Few{host="b"}`, 400), 3)
 	})
 }
 
 // The host is cut off for 80 s, and no alert would change until its points have come.
 func TestRecordsOfAFilledGapStartNoAlertLater(t *testing.T) {
-	if knownbug.Open(t, "U513", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-900=5`)
@@ -91,25 +112,23 @@ func TestRecordsOfAFilledGapStartNoAlertLater(t *testing.T) {
 
 // The host is cut off for 90 s.
 func TestAnIrregularOrSlowSeriesThatIsCutOffStartsNoAlert(t *testing.T) {
-	if knownbug.Open(t, "U514", "a false page") {
-		return
-	}
 	for expr, times := range map[string][]int{
 		"absent_over_time(jobs[1m])":   {0, 7, 157, 170, 201, 205, 227, 270, 280, 298, 325, 360, 400},
 		"absent_over_time(jobs[250s])": {0, 220, 440},
+		"absent(jobs)":                 {-620, -330, -40, 250, 540},
+		"absent_over_time(jobs[20m])":  {-2120, -950, 220, 1390},
 	} {
 		t.Run(expr, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, "http://a")
-				script := `jobs{host="a"}`
 				for _, at := range times {
-					script += fmt.Sprintf(" %d-%d=1", at, at+1)
+					w.store(w.sent, model.FromStrings(model.MetricName, "jobs", "host", "a"), w.epoch+1000*int64(at), 1)
 				}
-				w.send(script)
 				w.failUnseen(`jobs{host="a"}`, 210, 300, 300)
 				w.runTo(180)
 				w.load(`{name: g, interval: 10s, rules: [{alert: Idle, expr: '`+expr+`'}]}`, 0)
 				assert.Empty(t, w.runTo(400), "a false page")
+				assert.Contains(t, w.runTo(2800), "Idle{} fires", "a missed page")
 			})
 		})
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -82,10 +81,17 @@ func TestFailuresThatNothingSeesStartAndEndNoAlert(t *testing.T) {
 				{alert: Gone, expr: 'absent_over_time(load{host="c0"}[15s])'}, {alert: High, expr: 'max_over_time(load[10s]) > 5'},
 				{alert: Thin, expr: 'count by (job) (present_over_time(load[15s])) < 3', keep_firing_for: 10s},
 				{alert: Sparse, expr: 'count_over_time(load[30s]) < 15', for: 20s},
-				{record: alive, expr: 'count by (job) (present_over_time(load[15s]))'}, {record: peak, expr: 'max_over_time(load[10s])'}]}`, 0)
+				{record: alive, expr: 'count by (job) (present_over_time(load[15s]))'}, {record: peak, expr: 'max_over_time(load[10s])'},
+				{alert: Before, expr: 'min_over_time(copy{job="cut"}[30s]) < 3 or copy{job="cut"} < 3'}, {record: copy, expr: alive},
+				{record: quiet, expr: 'present_over_time(load[2m]) unless present_over_time(load[15s])'},
+				{record: age, expr: 'time() - max by (job) (timestamp(load{host=~".0"}))'}]}`, 0)
+			w.load(`{name: chain, interval: 4s, rules: [{record: mean, expr: 'avg_over_time(alive[30s])'}]}`, 1)
+			w.load(`{name: slow, interval: 130s, rules: [{alert: Dipped, expr: 'min_over_time(alive[130s]) < 3'}]}`, 1)
 			w.load(`{name: readers, interval: 7s, rules: [
 				{alert: Few, expr: alive < 3}, {alert: NoPeak, expr: 'absent(peak{host="c1"})'}, {alert: Peak, expr: peak > 5},
-				{alert: MostlyFew, expr: 'max_over_time(alive{job="cut"}[20s]) < 3'}]}`, 1)
+				{alert: MostlyFew, expr: 'max_over_time(alive{job="cut"}[20s]) < 3'}, {alert: Quiet, expr: quiet}, {alert: Old, expr: age > 20},
+				{alert: Mean, expr: mean < 2.8}, {alert: Earlier, expr: 'alive offset 3m < 3'}, {alert: Sum, expr: 'sum_over_time(alive[40s]) < 11'},
+				{alert: Nested, expr: 'min_over_time(alive{job=~"cut|mortal"}[1m:9s] offset 1m) < 3'}]}`, 1)
 			for at := 100; at < 350; at += 20 + random.IntN(60) {
 				pages += w.runTo(at)
 				if node := random.IntN(nodes); confirms {
@@ -183,9 +189,6 @@ func TestANewLeaderPagesForNoRecordOfAFilledGap(t *testing.T) {
 }
 
 func TestARangeOfRecordsPagesForNoGapThatWasFilledBetweenItsWindows(t *testing.T) {
-	if knownbug.Open(t, "U902", "Few{} fires from") {
-		return
-	}
 	whileAlive, _ := pagesForRecordsOfAGap(t, "3m", "min_over_time(hosts[3m]) < 2", func(*world) {})
 	assert.Empty(t, whileAlive)
 }

@@ -111,7 +111,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		OnlyAlerts: s.rulesInForce() != s.work.group,
 	}
 	if s.source.Superseded() {
-		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
+		pass.EndedAt, pass.Lasting, pass.Successor = s.source.EndedAt, s.work.succession.Lasting, s.work.succession.Only
 	}
 	if err := s.runEarlyGuarded(ctx, &pass); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -88,11 +89,21 @@ func (s *step) holes() rules.Holes {
 func (s *step) dependences() *rules.Dependences {
 	if groups, d := s.tenantGroups, s.work.dependences; d == nil || d.Graph != groups.graph() {
 		processors := s.cfg.Processors
-		s.work.dependences = &rules.Dependences{Graph: groups.graph(), ChangedAt: groups.changedAt, Group: func(id uint64) *rules.Group {
-			g, _ := parse(processors, groups.entries[id].source) // One that is not valid writes nothing.
-			return g
-		}, IsDeleted: func(id uint64) bool { return groups.entries[id].source.Superseded() }}
+		s.work.dependences = &rules.Dependences{
+			Graph: groups.graph(),
+			Group: func(id uint64) *rules.Group {
+				g, _ := parse(processors, groups.entries[id].source) // One that is not valid writes nothing.
+				return g
+			},
+			PlainSince: func(id uint64) int64 {
+				// An entry outlasts a skip, and so may not know of it.
+				i := slices.IndexFunc(groups.sources, func(g *catalog.RuleGroup) bool { return g.Revision == groups.entries[id].source.Revision })
+				return max(groups.changedAt(id), groups.sources[i].SkippedUntil, groups.sources[i].RestoredUntil)
+			},
+			IsDeleted: func(id uint64) bool { return groups.entries[id].source.Superseded() },
+		}
 	}
+	s.work.dependences.MaySkip = s.tenant.Settings.SkipOwedWindows
 	return s.work.dependences
 }
 

@@ -120,7 +120,7 @@ func (s *Scheduler) followLanes(j *job) {
 	}
 	for _, lane := range j.owner.Rules().Lanes(j.id) {
 		if !lane.IsMain() && j.owner.jobs[lane.ID] == nil {
-			s.assign(j.owner, j.id, lane.ID, j.queue.tenant, j.revisions).work = j.work.handDown()
+			s.assign(j.owner, j.id, lane.ID, j.queue.tenant, j.revisions).work = j.work.handDown(lane)
 		}
 		// Only a job that is not under way may have its work read.
 		if other := j.owner.jobs[lane.ID]; other != nil && other.heap == &other.queue.waiting && other.work.hasBeenJoined(lane) {
@@ -131,13 +131,13 @@ func (s *Scheduler) followLanes(j *job) {
 }
 
 // handDown returns the work with which a new lane begins, so that it does not try again at once what has been set
-// aside.
-func (w *work) handDown() work {
+// aside, or waits for confirmation.
+func (w *work) handDown(lane *rulestate.Group) work {
 	costly := costlyQueries{}
 	for text, q := range w.costly {
 		costly[text] = new(*q)
 	}
-	return work{changed: w.changed, costly: costly}
+	return work{changed: w.changed, costly: costly, members: lane.Members.Sum(), confirm: w.leftBehind}
 }
 
 // skipRemedy says how to end the wait of a group that owes a window.

@@ -89,9 +89,13 @@ func (s *step) load() error {
 			g = &rules.Group{Interval: rules.DefaultInterval} // It has nothing to evaluate until the revision that mends it.
 		}
 		w := s.work
+		isNew, handedDown := w.revision == 0, w.confirm
 		*w = work{
 			group: g, revision: s.source.Revision,
 			withdrawn: w.withdrawn, changed: w.changed, members: w.members, costly: w.costly, stall: w.stall,
+		}
+		if isNew {
+			w.confirm = handedDown
 		}
 		s.streak = streak{}
 		s.owner.parsed.Store(s.lane, parsedGroup{g, s.source})

@@ -56,6 +56,8 @@ type work struct {
 	changed, members uint64
 	stall            stall
 	confirm          confirmWait
+	// leftBehind is what the rules wait for that the last window has put into a new lane.
+	leftBehind confirmWait
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
 	awaiting    awaiting
@@ -289,6 +291,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.restAfterStall(state); err != nil {
 		return err
 	}
+	if s.isStillUnconfirmed(ctx, state) {
+		return nil
+	}
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
@@ -318,6 +323,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if err := s.commit(ctx, s.withRecovery(outcome.Ops...)...); err != nil {
 		return err
 	}
+	s.work.leftBehind = confirmWait{window: state.Next, cause: outcome.Unconfirmed}
 	s.noteEvaluated(state, took)
 	return nil
 }

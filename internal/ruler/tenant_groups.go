@@ -45,8 +45,6 @@ type groupEntry struct {
 	// recipes keeps the results of recipesThrough.
 	recipes sync.Map
 
-	shortRecords rules.ShortRecords
-
 	mu sync.Mutex
 	// first and next are the most that is known of the main lane's progress. They never go back:
 	// after a wrong date all the entries are dropped.

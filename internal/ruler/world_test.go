@@ -69,6 +69,7 @@ type world struct {
 	refused int64
 	// retriedUntil is how far those senders have got through all the same.
 	retriedUntil atomic.Int64
+	releasedAt   atomic.Int64
 	givenUp      atomic.Pointer[watermark.Wait]
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
@@ -261,7 +262,7 @@ func (w *world) outlook() watermark.Outlook {
 		return (clock+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
 	}
 	limit := at(w.arrived())
-	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit}
+	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit, ReleasedAt: w.releasedAt.Load()}
 	if since := w.refusedSince(); since != 0 {
 		o.Tenant = min(at(since), limit)
 		o.Unseen = o.Tenant

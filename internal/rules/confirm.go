@@ -31,9 +31,6 @@ import (
 // silent. The question is asked only in a window in which an alert would change. The rule then waits in a lane of its
 // own, and early passes send the pages of its other alerts meanwhile.
 
-// longestStep is the longest time between two points for which a gap is worth confirming.
-const longestStep = 2 * time.Minute
-
 // A Confirmation says which gaps are old enough to be believed. The zero value believes all.
 type Confirmation struct {
 	// Through is the latest time at which the first point of such a gap was due.
@@ -41,14 +38,13 @@ type Confirmation struct {
 	// Span is how long the watermark must be past a gap's first point for that, and Lateness is the tenant's.
 	Span, Lateness int64
 	Dependences    *Dependences
-	ShortRecords   *ShortRecords
 	// found has the series with young gaps. The rules of one window or one early pass share it.
 	found map[gapQuestion][]query.LaggingSeries
 }
 
 type gapQuestion struct {
-	selector string
-	last     int64
+	selector      string
+	last, history int64
 }
 
 // NewConfirmation returns the times of a tenant's Confirmation, given its confirm_seconds.
@@ -104,7 +100,12 @@ type confirmer struct {
 	Confirmation
 	store Store
 	rule  *Rule
+	group uint64
 	last  int64
+	// written is the time up to which recorders have written all that the rule reads.
+	written int64
+	audits  map[auditKey]audit
+	groups  map[uint64]*Group
 	// outlook is that of an early pass, or nil.
 	outlook *watermark.Outlook
 	// narrow are labels that all the alerts have. A selector is asked only for the series that agree with them.
@@ -117,21 +118,25 @@ type confirmer struct {
 
 // A gapIndex has the series with gaps that a selector reads, by their labels that reach an alert.
 type (
-	gapIndex     map[string][]query.LaggingSeries
-	gapLookup    struct{ selector, kept string }
+	gapIndex  map[string][]query.LaggingSeries
+	gapLookup struct {
+		selector, kept string
+		history        int64
+	}
 	latestLookup struct {
 		gapLookup
 		window int64
 	}
 )
 
-func (c *Confirmation) confirmer(store Store, r *Rule, last int64) *confirmer {
+func (c *Confirmation) confirmer(store Store, group uint64, r *Rule, last int64) *confirmer {
 	if c.found == nil {
 		c.found = map[gapQuestion][]query.LaggingSeries{}
 	}
 	return &confirmer{
-		Confirmation: *c, store: store, rule: r, last: last, breachesAreFinal: sync.OnceValue(r.breachesAreFinal),
+		Confirmation: *c, store: store, rule: r, group: group, last: last, written: math.MaxInt64, breachesAreFinal: sync.OnceValue(r.breachesAreFinal),
 		gaps: map[gapLookup]gapIndex{}, latest: map[latestLookup]map[string]int64{},
+		audits: map[auditKey]audit{}, groups: map[uint64]*Group{},
 	}
 }
 
@@ -169,8 +174,7 @@ func later(a, b *Unconfirmed) *Unconfirmed {
 // lacking returns the youngest gap that can have a dependence's effect on an alert.
 func (c *confirmer) lacking(ctx context.Context, window int64, alert model.Labels, d dependence) (wait *Unconfirmed, _ error) {
 	end := window - d.offset.Milliseconds()
-	// Most selectors show a series for minutes after its last point. Its gap is old before it has any effect.
-	if d.recorded || d.throughAlerts || end-(d.tolerated-longestStep).Milliseconds() <= c.Through || end <= c.Through {
+	if d.recorded || d.throughAlerts || end <= c.Through {
 		return nil, nil
 	}
 	series, err := c.withGaps(ctx, d, alert)
@@ -178,19 +182,30 @@ func (c *confirmer) lacking(ctx context.Context, window int64, alert model.Label
 		return nil, err
 	}
 	for _, other := range d.against { // What is missing on both sides of a ratio leaves it as it was.
-		if theirs, err := c.withGaps(ctx, other, alert); err != nil || len(theirs) > 0 {
+		theirs, err := c.withGaps(ctx, other, alert)
+		if err != nil || slices.ContainsFunc(theirs, hasMissedAPoint) {
 			return nil, err
 		}
 	}
 	for _, s := range series {
 		for _, g := range s.Gaps {
+			if g.Unsure { // Nothing shows that a point is missing, unless the selector has lost sight of the series.
+				if d.tolerated == 0 || g.After+d.shown.Milliseconds() > end {
+					continue
+				}
+				g.Due = min(g.Due, g.After+d.shown.Milliseconds())
+			}
 			shows := max(g.Due, g.After+d.tolerated.Milliseconds())
-			if shows <= min(end, g.Until) && g.Until >= end-d.length.Milliseconds() {
-				wait = later(wait, c.waitFor(s, g, d))
+			if g.Due > c.Through && shows <= min(end, g.Until) && g.Until >= end-d.length.Milliseconds() {
+				wait = later(wait, c.waitFor(s, g))
 			}
 		}
 	}
 	return wait, nil
+}
+
+func hasMissedAPoint(s query.LaggingSeries) bool {
+	return slices.ContainsFunc(s.Gaps, func(g watermark.Gap) bool { return !g.Unsure })
 }
 
 // allSilent returns a young gap if none of an alert's series has had a point since. Their last values may be out of date,
@@ -204,16 +219,18 @@ func (c *confirmer) allSilent(ctx context.Context, window int64, alert model.Lab
 		return d.recorded || d.throughAlerts || d.offset != 0
 	})
 	lastPoint := int64(math.MinInt64)
-	for _, d := range all {
+	for i := range all {
+		all[i].tolerated = 0 // Only a gap that has just begun matters.
+		d := all[i]
 		series, err := c.withGaps(ctx, d, alert)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range series {
 			for _, g := range s.Gaps {
-				isOpen := g.Paced && g.Due <= window && window <= g.Until
-				if (isOpen || g.Filled) && len(s.Labels.Get(model.TemporalityLabel)) == 0 {
-					wait, lastPoint = later(wait, c.waitFor(s, g, d)), max(lastPoint, g.After)
+				isOpen := g.Paced && !g.Unsure && g.Due <= window && window <= g.Until
+				if isOpen && len(s.Labels.Get(model.TemporalityLabel)) == 0 {
+					wait, lastPoint = later(wait, c.waitFor(s, g)), max(lastPoint, g.After)
 				}
 			}
 		}
@@ -226,14 +243,7 @@ func (c *confirmer) allSilent(ctx context.Context, window int64, alert model.Lab
 	return wait, nil
 }
 
-// waitFor returns the wait for a gap, or nil if it has been filled. If a rule records the series, it has not waited.
-func (c *confirmer) waitFor(s query.LaggingSeries, g watermark.Gap, d dependence) *Unconfirmed {
-	if d.throughRecords {
-		c.ShortRecords.note(c.rule.Key, min(g.Until, g.Due+c.Span)+min(d.length, longestRecomputed).Milliseconds())
-	}
-	if g.Filled {
-		return nil
-	}
+func (c *confirmer) waitFor(s query.LaggingSeries, g watermark.Gap) *Unconfirmed {
 	return &Unconfirmed{Due: g.Due, rule: c.rule.Name, series: s.Labels}
 }
 
@@ -241,9 +251,9 @@ func (c *confirmer) waitFor(s query.LaggingSeries, g watermark.Gap, d dependence
 func (c *confirmer) withGaps(ctx context.Context, d dependence, alert model.Labels) ([]query.LaggingSeries, error) {
 	key := c.lookupOf(d)
 	if c.gaps[key] == nil {
-		question := gapQuestion{key.selector, c.last}
+		question := gapQuestion{key.selector, c.last, key.history}
 		if _, known := c.found[question]; !known {
-			ask := watermark.AskForOverdue(watermark.Span{From: c.Through + 1, To: c.last}, c.Lateness)
+			ask := watermark.AskForOverdue(watermark.Span{From: c.Through + 1, To: c.last}, key.history)
 			_, found, err := c.ask(ctx, "count("+key.selector+")", c.last, ask)
 			if err != nil {
 				return nil, err
@@ -289,7 +299,11 @@ func (c *confirmer) lookupOf(d dependence) gapLookup {
 	} else if len(more) > 0 {
 		selector += "{" + strings.Join(more, ",") + "}"
 	}
-	return gapLookup{selector, fmt.Sprint(d.kept)}
+	key := gapLookup{selector: selector, kept: fmt.Sprint(d.kept)}
+	if d.tolerated > 0 { // A series that it has lost sight of had its last points that long ago.
+		key.history = d.shown.Milliseconds()
+	}
+	return key
 }
 
 // ask finds nothing if the query is beyond a limit, so the alert goes by the stored points.
@@ -361,7 +375,7 @@ func (w *Window) confirmedBreaches(
 	if len(changes) == 0 {
 		return breaches, over, nil
 	}
-	c := w.confirmation.confirmer(store, r, at)
+	c := w.confirmation.confirmer(store, w.state.GroupID(), r, at)
 	if err := c.awaitAll(ctx, at, changes); err != nil {
 		return nil, over, err
 	}
@@ -396,7 +410,7 @@ func isSameResult(a, b promql.Vector) bool {
 func (e *replay) confirm(
 	ctx context.Context, c *confirmer, window int64, breaches, alerts map[string]rulestate.Alert,
 ) (map[string]rulestate.Alert, error) {
-	if c.Span == 0 || (!c.mayWait(window) && !c.mayReadShortRecords(window)) {
+	if c.Span == 0 || (!c.mayWait(window) && !c.readsRecords()) {
 		return breaches, nil
 	}
 	changes := e.rule.changesOf(breaches, rulestate.Rule{Alerts: alerts, Early: e.State.Rule(e.rule.Key).Early}, window)
@@ -415,6 +429,7 @@ func (e *replay) confirm(
 		}
 		e.lingering[string(change.labels)] = window
 		e.progress.unconfirmed = min(cmp.Or(e.progress.unconfirmed, wait.Due), wait.Due)
+		e.progress.waitsAtNext = e.progress.waitsAtNext || window == e.State.Next
 	}
 	if err := e.readAgain(ctx, c, window, confirmed, breaches, alerts); err != nil {
 		return nil, err
@@ -445,4 +460,18 @@ func (e *replay) readAgain(
 		}
 	}
 	return err
+}
+
+// ForgetWaits has AllWait go by the next pass alone.
+func (p *EarlyProgress) ForgetWaits() {
+	for _, r := range p.rules {
+		r.waitsAtNext = false
+	}
+}
+
+// AllWait reports whether each of a lane's rules has been found to wait for confirmation in its next window.
+func (p *EarlyProgress) AllWait(g *Group, state *rulestate.Group) bool {
+	return !slices.ContainsFunc(g.Rules, func(r *Rule) bool {
+		return r.In(state.Members) && (p.rules[r.Key] == nil || !p.rules[r.Key].waitsAtNext)
+	})
 }

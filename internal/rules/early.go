@@ -56,9 +56,11 @@ type EarlyPass struct {
 	// EndedAt is when the group was superseded, or 0. Only its Lasting rules are evaluated from then on.
 	EndedAt int64
 	Lasting map[rulestate.RuleKey]bool
-	Holes   Holes
-	Seams   Seams
-	Paces   Paces
+	// Successor is the revision from then on, if that is the newest. See successor.go.
+	Successor *Group
+	Holes     Holes
+	Seams     Seams
+	Paces     Paces
 
 	Confirmation Confirmation
 	// InputsWritten, unless it is 0, is a later window than the group's last for which the rules that it reads have written all.
@@ -93,6 +95,8 @@ type ruleProgress struct {
 	withheld []Unpaged
 	// unconfirmed is the earliest Unconfirmed.Due among the rule's alerts, or 0.
 	unconfirmed int64
+	// waitsAtNext says that one of those alerts waits in the group's next window.
+	waitsAtNext bool
 }
 
 // Unconfirmed returns the earliest Unconfirmed.Due that the last passes have met, or 0.
@@ -143,7 +147,11 @@ func (r *ruleProgress) hasNews(o *watermark.Outlook) bool {
 
 // NextDue returns the time that a watermark must pass for one more window to be behind it.
 func (e *EarlyPass) NextDue(mark int64) int64 {
-	return e.lastBehind(mark) + e.Group.Interval.Milliseconds() + e.Wait
+	next := e.lastBehind(mark) + e.Group.Interval.Milliseconds()
+	if e.Successor != nil {
+		next = min(next, e.successorWindow(mark))
+	}
+	return next + e.Wait
 }
 
 // lastBehind returns the latest window that a watermark has passed. It is before the group's next if there is none.
@@ -171,6 +179,9 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 		err := r.fillBatch(ctx, replays[i:])
 		if err == nil {
 			err = r.run(ctx)
+		}
+		if err == nil {
+			err = r.goOnBySuccessor(ctx)
 		}
 		r.progress.asleepAt = nil
 		switch {
@@ -283,7 +294,8 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		return 0, false
 	}
 	isConfirmed := p.unconfirmed != 0 && (p.unconfirmed <= e.Confirmation.Through || e.Confirmation.Span == 0)
-	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
+	goesOn := e.successorOf(r) != nil
+	if !goesOn && last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
 		return 0, false
 	}
 	p.unconfirmed = 0

@@ -56,10 +56,12 @@ type Dependences struct {
 	Graph *Graph
 	// Group returns one of the graph's groups, or nil.
 	Group func(id uint64) *Group
-	// ChangedAt returns when one of them was last edited or deleted. Only confirmation needs it, and IsDeleted.
-	ChangedAt func(id uint64) int64
-	IsDeleted func(id uint64) bool
-	known     map[ruleEffect][]dependence
+	// PlainSince returns the time since which one of them has not been edited, restored or told to skip. MaySkip says that
+	// any window may have been skipped. Only confirmation needs those, and IsDeleted.
+	PlainSince func(id uint64) int64
+	MaySkip    bool
+	IsDeleted  func(id uint64) bool
+	known      map[ruleEffect][]dependence
 }
 
 type ruleEffect struct {

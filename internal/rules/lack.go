@@ -49,9 +49,9 @@ type dependence struct {
 	// kept is as in an influence.
 	kept labelFilter
 	// The points are read from offset to offset + length before the window. A hole has no effect until it has lasted
-	// for tolerated.
-	offset, length, tolerated time.Duration
-	recorded                  bool
+	// for tolerated. The selector shows a series for so long after its last point.
+	offset, length, tolerated, shown time.Duration
+	recorded                         bool
 	// throughRecords and throughAlerts say that the alert reads the selector by way of a recording rule, or of ALERTS.
 	throughRecords, throughAlerts bool
 	// against has the other side of a ratio. If it is set, a hole has an effect only if that side has none.
@@ -93,9 +93,11 @@ func (f *lackFinder) walkRule(r *Rule, e effect, d dependence) {
 func (f *lackFinder) walk(node parser.Node, e effect, d dependence) {
 	switch n := node.(type) {
 	case *parser.VectorSelector:
+		d.shown = lookback
 		f.walkSelector(n, e, d, lookback)
 	case *parser.MatrixSelector:
-		d.length += min(n.Range, longestReach)
+		d.shown = min(n.Range, longestReach)
+		d.length += d.shown
 		// A rate needs two points, so it can be absent before its range is empty.
 		f.walkSelector(n.VectorSelector.(*parser.VectorSelector), e, d, n.Range/2)
 	case *parser.SubqueryExpr:

@@ -109,6 +109,13 @@ func (a *arrears) await(r *Rule, wait *Unconfirmed) {
 	}
 }
 
+func (a *arrears) onlyUnconfirmed() *Unconfirmed {
+	if a.owed != nil || a.held != nil {
+		return nil
+	}
+	return a.unconfirmed
+}
+
 // oweLeftOut has each rule owe the window that has found no room for a recorded series, or for ALERTS that are read.
 func (w *Window) oweLeftOut() {
 	for _, r := range w.group.Rules {
@@ -150,6 +157,8 @@ type Outcome struct {
 	Ops []rulestate.Op
 	// Stalled is why no rule could finish the window, if that is so. The lane then stays where it is.
 	Stalled error
+	// Unconfirmed is why some rules have stayed behind, if they wait only for confirmation.
+	Unconfirmed *Unconfirmed
 	// WithNewSeries are the recording rules that have a series which they lacked in the window before.
 	WithNewSeries []*Rule
 }
@@ -176,10 +185,10 @@ func (w *Window) outcome() Outcome {
 		advance.Changes = slices.DeleteFunc(slices.Clone(w.changes), func(c rulestate.Change) bool {
 			return leaves[c.Rule]
 		})
-		return Outcome{Ops: []rulestate.Op{owe, advance}}
+		return Outcome{Ops: []rulestate.Op{owe, advance}, Unconfirmed: a.onlyUnconfirmed()}
 	}
 	stalled := Outcome{Stalled: cmp.Or(a.owed, a.held, ErrOtherLane)}
-	if a.unconfirmed != nil && a.owed == nil && a.held == nil {
+	if a.onlyUnconfirmed() != nil {
 		stalled.Stalled = a.unconfirmed
 	}
 	if slices.ContainsFunc(owe.Debts, func(d rulestate.Debt) bool { return d.Error != state.Rule(d.Rule).Error }) {

@@ -61,6 +61,8 @@ type replay struct {
 	lingering map[string]int64
 	// inevitableAt is the firesAt of the replay's inevitability.
 	inevitableAt map[string]int64
+	// reached has the alerts and the lingering ones after the last window.
+	reached *base
 }
 
 // span returns the windows to evaluate. There are none if the last is before the first.
@@ -277,8 +279,8 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
 	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, at: e.Outlook.Tenant, early: committed.Early}
-	confirmer := e.Confirmation.confirmer(e.store, e.rule, e.window(len(arrived.windows)-1))
-	confirmer.outlook = e.sinceBase()
+	confirmer := e.Confirmation.confirmer(e.store, e.State.GroupID(), e.rule, e.window(len(arrived.windows)-1))
+	confirmer.outlook, confirmer.written = e.sinceBase(), e.outlook.Recorded
 	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
@@ -318,6 +320,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	if next.next == e.window(len(arrived.windows)) {
 		next.alerts, next.breachedSince = alerts, inevitable.since
 	}
+	e.reached = &base{next: e.window(len(arrived.windows)), alerts: alerts, lingering: e.lingering}
 	next.lingering = maps.Clone(e.lingering)
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
 	e.inevitableAt = inevitable.firesAt

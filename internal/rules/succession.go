@@ -18,6 +18,8 @@ type Succession struct {
 	WaitsLess bool
 	// PinsEarlier says that a later revision, or a deletion, no longer reads as late a time by an @.
 	PinsEarlier bool
+	// Only is the next revision, if there is no other and it is not a deletion.
+	Only *Group
 	// Unrecorded are the metrics that the next revision no longer records.
 	Unrecorded []string
 	// Lasting are the rules that every later revision evaluates in the same way.
@@ -35,6 +37,9 @@ type Succession struct {
 func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
 	newest := g
 	for next := range later {
+		if s.Only = nil; newest == g {
+			s.Only = next
+		}
 		if next == nil {
 			next = &Group{QueryOffset: g.QueryOffset}
 		}

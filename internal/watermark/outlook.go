@@ -66,6 +66,8 @@ type Outlook struct {
 	// Written is a number that changes whenever the tenant's points do, or zero if that is not known. Only the outlook
 	// over all of a tenant's partitions has it. Append and Merge leave it out.
 	Written uint64 `json:"-"`
+	// ReleasedAt is when the tenant was last released. Only the outlook of one partition has it. Append and Merge leave it out.
+	ReleasedAt int64 `json:"-"`
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
@@ -203,7 +205,9 @@ func (s *State) Outlook(t Terms) Outlook {
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
-	return s.addTrial(s.addDoubts(s.addRough(o, t), t), t)
+	o = s.addTrial(s.addDoubts(s.addRough(o, t), t), t)
+	o.ReleasedAt = s.releases[t.Tenant]
+	return o
 }
 
 // outlook returns what the trouble alone makes of a tenant's outlook. Only a lasting one can tell of strangers and retries.

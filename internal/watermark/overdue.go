@@ -14,13 +14,15 @@ type Gap struct {
 	Until int64
 	// Paced says that the series has enough points to show that it is sent again and again.
 	Paced bool
-	// Filled says that late points have closed it since.
-	Filled bool
+	// Unsure says that the series has no rhythm by which a point would be missing yet. It is silent after its only point, or
+	// for no longer than it has been before. Due is then the latest that the next can be expected.
+	Unsure bool
 }
 
-// AskForOverdue returns an outlook by which no series lags, for a reader who wants the gaps whose first point was due in a span.
-func AskForOverdue(due Span, lateness int64) *Outlook {
-	return &Outlook{Tenant: due.From - 1, Lateness: lateness, Overdue: due}
+// AskForOverdue returns an outlook by which no series lags, for a reader who wants the gaps whose first point was due in a span,
+// and those that are unsure. Timestamps are read for so much longer than History before that.
+func AskForOverdue(due Span, moreHistory int64) *Outlook {
+	return &Outlook{Tenant: due.From - 1 - moreHistory, Overdue: due}
 }
 
 // AsksForOverdue reports whether the outlook is from AskForOverdue.
@@ -29,7 +31,6 @@ func (o *Outlook) AsksForOverdue() bool { return o != nil && o.Overdue != Span{}
 // GapsOf returns the gaps that the outlook asks for, given a series or the halves of a pair. A pair lacks a point only
 // where all of its running halves do.
 func (o *Outlook) GapsOf(halves ...Evidence) (gaps []Gap) {
-	var filled []Gap
 	running := 0
 	for _, e := range halves {
 		last := len(e.Times) - 1
@@ -41,12 +42,12 @@ func (o *Outlook) GapsOf(halves ...Evidence) (gaps []Gap) {
 		} else {
 			gaps = sharedGaps(gaps, e.missedPoints())
 		}
-		if oldest := e.At - e.Lag; e.Lag > o.Lateness {
-			filled = append(filled, Gap{After: oldest - 1, Due: oldest, Until: e.At - o.Lateness, Filled: true})
-		}
 	}
-	return slices.DeleteFunc(append(gaps, filled...), func(g Gap) bool {
-		return g.Due > o.Overdue.To || g.Until < o.Overdue.From || (g.Due < o.Overdue.From && !g.Filled)
+	for i, g := range gaps {
+		gaps[i].Unsure = g.Unsure && g.Due > o.Overdue.To
+	}
+	return slices.DeleteFunc(gaps, func(g Gap) bool {
+		return g.After > o.Overdue.To || g.Until < o.Overdue.From || g.Due < o.Overdue.From || (g.Due > o.Overdue.To && !g.Unsure)
 	})
 }
 
@@ -63,11 +64,15 @@ func (e Evidence) missedPoints() (gaps []Gap) {
 			g.Until = e.Times[i+1] - 1
 		}
 		if g.Until-at >= step*3/2 {
+			g.Unsure = g.Until == never && !isRegular
 			gaps = append(gaps, g)
 		}
 		if !isRegular {
 			step = max(step, g.Until-at)
 		}
+	}
+	if len(e.Times) == 1 && len(gaps) == 1 {
+		gaps = append(gaps, Gap{After: e.Times[0], Due: never, Until: never, Unsure: true})
 	}
 	return gaps
 }
@@ -94,7 +99,7 @@ func (e Evidence) usualStep() (median int64, isRegular bool) {
 func sharedGaps(first, second []Gap) (shared []Gap) {
 	for _, a := range first {
 		for _, b := range second {
-			g := Gap{After: max(a.After, b.After), Due: max(a.Due, b.Due), Until: min(a.Until, b.Until), Paced: a.Paced || b.Paced}
+			g := Gap{After: max(a.After, b.After), Due: max(a.Due, b.Due), Until: min(a.Until, b.Until), Paced: a.Paced || b.Paced, Unsure: a.Unsure || b.Unsure}
 			if g.Due <= g.Until {
 				shared = append(shared, g)
 			}

@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,9 +16,7 @@ func TestWhichGapsAreOverdue(t *testing.T) {
 		}
 		return e
 	}
-	filled := series(90, 105, 120, 135, 150, 165, 180, 195)
-	filled.At, filled.Lag = 200_000, 80_000
-	healthy := slices.Clone(filled.Times)
+	healthy := series(90, 105, 120, 135, 150, 165, 180, 195).Times
 	for name, c := range map[string]struct {
 		halves []Evidence
 		due    []int64
@@ -32,18 +29,17 @@ func TestWhichGapsAreOverdue(t *testing.T) {
 		"ended":                    {[]Evidence{series(90, 105, 120, -135)}, nil},
 		"ended and back":           {[]Evidence{series(90, 105, -120, 180, 195)}, nil},
 		"slow, and not yet due":    {[]Evidence{series(30, 90, 150)}, nil},
-		"irregular, as usual":      {[]Evidence{series(10, 12, 60, 65, 85, 120, 130, 160)}, nil},
+		"irregular, as usual":      {[]Evidence{series(10, 12, 60, 65, 85, 120, 130, 160)}, []int64{-160}},
 		"irregular, and silent":    {[]Evidence{series(10, 12, 60, 65, 85, 120, 130)}, []int64{177}},
-		"one point":                {[]Evidence{series(150)}, []int64{150}},
+		"one point":                {[]Evidence{series(150)}, []int64{150, -150}},
 		"one half silent":          {[]Evidence{series(90, 105, 120), series(140, 155, 170, 185, 200)}, nil},
 		"both halves silent":       {[]Evidence{series(10, 25, 40), series(110, 125, 140)}, []int64{155}},
 		"one ended, one silent":    {[]Evidence{series(90, 105, -120), series(110, 125, 140)}, []int64{155}},
-		"just filled":              {[]Evidence{filled}, []int64{-120}},
 	} {
 		var due []int64
-		for _, g := range AskForOverdue(Span{From: 100_000, To: 200_000}, 15_000).GapsOf(c.halves...) {
-			if due = append(due, g.Due/1000); g.Filled {
-				due[len(due)-1] *= -1
+		for _, g := range AskForOverdue(Span{From: 100_000, To: 200_000}, 0).GapsOf(c.halves...) {
+			if due = append(due, g.Due/1000); g.Unsure {
+				due[len(due)-1] = -g.After / 1000
 			}
 		}
 		assert.Equal(t, fmt.Sprint(c.due), fmt.Sprint(due), name)

@@ -1,17 +1,19 @@
-# U512: a rule that is edited while it waits for confirmation pages late
+# U512: a rule that was edited while it waited for confirmation paged late
 
 Area: Rules and the pager
 
-**This bug is open.** It came with [confirmation](../confirmation.md#an-outside-test).
+## How it showed
 
-## Known issue
-
-If a rule waits for confirmation and you change its expression or its group's interval, its new pages wait too, also those about hosts whose points have all come. They are up to 90 s late by default, and none is lost.
+If a rule waited for [confirmation](../confirmation.md#an-outside-test) and its expression or its group's interval was changed, its new pages waited too, for up to 90 s. That included those about hosts whose points had all come.
 
 ## The cause
 
-A revision takes over only once the one before has finished its windows, and early passes go on only for rules that the edit has left as they were. That was so in any hold, but a rule now waits whenever a pod with an alert ends without a stale marker.
+A revision takes over only once the one before has finished its windows, and early passes went on only for rules that the edit had left as they were.
 
-## The test
+## What fixed it
 
-`TestARuleThatIsEditedWhileItWaitsPagesOnTime` is marked as expected to fail.
+Where the windows before the edit have all their points, an early pass goes on from their end by the edited rule. We ruled out dropping the old rule's waiting alerts instead, which would lose a true page.
+
+A rule still waits with its old text if the edit changes its name or labels, if it then reads recorded series, or if it is edited twice within the wait.
+
+`TestARuleThatIsEditedWhileItWaitsPagesOnTime` requires the pages of a run without confirmation, and the healthy host's within 2 s of it.

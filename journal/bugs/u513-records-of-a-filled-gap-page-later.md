@@ -1,19 +1,16 @@
-# U513: what a rule recorded during a gap can page long after the gap was filled
+# U513: what a rule recorded during a gap paged long after the gap was filled
 
 Area: Rules and the pager
 
-Harm: False pages
+## How it showed
 
-**This bug is open.** The last release has it too. [Confirmation](../confirmation.md#an-outside-test) was meant to cover it.
-
-## Known issue
-
-What a rule records while a sender fails unseen stays short, and an alert that reads it later can page falsely, as `total > 2 * (total offset 5m)` does. One with `min_over_time` of such a series can resolve late. Give these alerts a `for` of two minutes and the recorder's range together, or have them read the raw series.
+What a rule records while a sender fails unseen stays short. An alert that read it later paged falsely, as `total > 2 * (total offset 5m)` did.
 
 ## The cause
 
-A rule learns that records are short only if one of its own alerts would change while the gap is young. Nothing marks the records themselves, and a selector with an offset is never replaced by its recorder's expression. A fix needs the recorder to ask for gaps in each window, or to be evaluated again for every change of an alert. Neither has been tried.
+A rule learnt that records were short only if one of its own alerts would change while the gap was young. A selector with an offset was never replaced by its recorder's expression.
 
-## The test
+## What fixed it
 
-`TestRecordsOfAFilledGapStartNoAlertLater` is marked as expected to fail.
+[Every change of an alert on records is checked](../short-records.md), whatever its offset. The test is `TestRecordsOfAFilledGapStartNoAlertLater`.
+Short records can still keep an alert firing for as long as its range covers them, since nothing changes then.

@@ -27,7 +27,7 @@ A new leader takes every record from before its time for one that may be short. 
 We had thought that such a result differs from the record only if points have come or gone since. `TestAHoldChangesOnlyWhenAPageIsSent` showed otherwise. A recorder that had been deleted still stood in for its series, as long as a hold kept it in the catalog.
 After a move with new labels, a sum then counted twice, and an alert resolved 30 s late. That could happen after any gap, and is fixed too.
 
-It costs one more query for a window from before the takeover in which such an alert changes. A window that was skipped before a takeover is still filled in, if its readers had not passed it. Ranges of records are left as [U902](u902-a-range-of-records-pages-for-a-filled-gap.md).
+It costs one more query for a window from before the takeover in which such an alert changes. A window that was skipped before a takeover is still filled in, if its readers had not passed it. That left ranges of records ([U902](u902-a-range-of-records-pages-for-a-filled-gap.md)), and [a design without memory](../short-records.md) has replaced it.
 
 ## The tests
 

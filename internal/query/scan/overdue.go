@@ -19,12 +19,12 @@ func (x *execution) appendIfOverdue(ctx context.Context, dst []byte, c *cursor) 
 	}
 	dst = codec.AppendBytes(append(binary.AppendVarint(dst, 0), flagGaps), c.labels())
 	return codec.AppendList(dst, gaps, func(b []byte, g watermark.Gap) []byte {
-		return codec.AppendBool(codec.AppendBool(codec.AppendVarints(b, g.After, g.Due, g.Until), g.Paced), g.Filled)
+		return codec.AppendBool(codec.AppendBool(codec.AppendVarints(b, g.After, g.Due, g.Until), g.Paced), g.Unsure)
 	}), nil
 }
 
 func readGap(r *codec.Reader) watermark.Gap {
-	return watermark.Gap{After: r.Varint(), Due: r.Varint(), Until: r.Varint(), Paced: r.Bool(), Filled: r.Bool()}
+	return watermark.Gap{After: r.Varint(), Due: r.Varint(), Until: r.Varint(), Paced: r.Bool(), Unsure: r.Bool()}
 }
 
 // FindGaps returns those of one series of a set that an outlook asks for. The set must reach back as far as
