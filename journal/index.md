@@ -169,6 +169,7 @@
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
 - [One program, one Raft log for each partition](shape.md)
 - [Timelines in place of tiles](shared-timelines.md)
+- [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md)
 - [A shorter CI](shorter-ci.md)
 - [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)

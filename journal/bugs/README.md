@@ -449,14 +449,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1492: a receiver that hangs loses a page **(open)**](t1492-a-hanging-receiver-loses-a-page.md)
 - [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
 - [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
-- [U512: a rule that is edited while it waits for confirmation pages late **(open)**](u512-an-edit-waits-for-confirmation.md)
-- [U513: what a rule recorded during a gap can page long after the gap was filled **(open)**](u513-records-of-a-filled-gap-page-later.md)
-- [U514: confirmation misses the gap of an irregular or slow series **(open)**](u514-no-confirmation-for-irregular-or-slow-series.md)
+- [U512: a rule that was edited while it waited for confirmation paged late](u512-an-edit-waits-for-confirmation.md)
+- [U513: what a rule recorded during a gap paged long after the gap was filled](u513-records-of-a-filled-gap-page-later.md)
+- [U514: confirmation missed the gap of an irregular or slow series](u514-no-confirmation-for-irregular-or-slow-series.md)
 - [U516: a crash paged 90 s late if its pod then died](u516-a-final-breach-waited-for-confirmation.md)
 - [U517: a healthy host paged one interval late if its rule had just joined a waiting lane](u517-a-rule-that-joins-a-waiting-lane.md)
 - [U700: a second rule's points were dropped, and it was shown as healthy](u700-a-second-rules-points-were-dropped.md)
 - [U901: a new leader paged for the records of a gap that had been filled](u901-a-new-leader-paged-for-the-records-of-a-gap.md)
-- [U902: an alert on a range of records pages for a gap that has been filled **(open)**](u902-a-range-of-records-pages-for-a-filled-gap.md)
+- [U902: an alert on a range of records paged for a gap that had been filled](u902-a-range-of-records-pages-for-a-filled-gap.md)
 - [U1501: a late page that is over is sent, though it was muted throughout **(open)**](u1501-a-late-page-that-was-muted-throughout.md)
 - [U1502: an alert pages while the rule that would inhibit it catches up **(open)**](u1502-an-inhibitor-whose-rule-is-behind.md)
 - [U1503: the early spells of an alert that flapped through a long hold are passed over **(open)**](u1503-early-spells-of-a-flapping-alert.md)
