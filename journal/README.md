@@ -140,6 +140,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What does a rule do when a late half catches up?](a-late-half.md) | It reaches back to the other half, where the shard has noted points behind the watermark | Reaching back from every late point; one span of lateness for each half |
 | [How do all series of a target get the same half?](a-targets-half.md) | Series that begin or end read `up`, from a peer if need be; a rule passes over a late half | A hidden copy of `up` that chooses for every series |
 | [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md) | When the pair has kept its pace since; a series' siblings stand in for `up` | Five kinds of proof; the union of the halves for every selector |
+| [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md) | No: a steady preferred half has the answer by definition | A shortcut that must equal a full read; notes on writing |
 | [How do filters narrow a read?](narrowing-reads.md) | Disjoint selectors, each a task | Rewriting the query; a new format |
 | [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md) | Move the function to the stored points | Adding up the samples |
 | [Who learns that series were rejected?](rejected-series.md) | A leased note in the catalog | The settings alone; a series; the first partition |

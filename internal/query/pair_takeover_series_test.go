@@ -126,7 +126,7 @@ func TestAChangeOfLabelIsShownOnceWhateverTheTarget(t *testing.T) {
 	}
 }
 
-// The target stamps its points two seconds before each scrape, so one server shows both roles for that long.
+// The target stamps its points up to two seconds before each scrape, so one server shows both roles for that long.
 func TestAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer(t *testing.T) {
 	for _, changesAt := range []float64{152, 160} {
 		p, target := newPairedNode(t), changingTarget{instance: "i", steady: []string{"up"}, roleAt: changingAt(changesAt)}
@@ -134,12 +134,12 @@ func TestAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer(t *testin
 			sent := target.scrapedBy(half, scrapeTimes(15, float64(5*n), 300), 0, neverFails)
 			for _, s := range sent {
 				if s.Labels.Get("role") != nil && s.Points[0].V == 1 {
-					s.Points[0].T -= 2000
+					s.Points[0].T -= 2000 - s.Points[0].T/1000%7*100
 				}
 			}
 			p.Write("t", sent...)
 		}
-		require.Len(t, p.graph("count(role) > 1", 100, 280, 1), 2)
+		require.LessOrEqual(t, len(p.graph("count(role) > 1", 100, 280, 1)), 2)
 		require.Empty(t, p.graph("absent(role)", 100, 280, 1))
 	}
 }

@@ -56,7 +56,9 @@ type Selection struct {
 	Reserve func(bytes int) error
 
 	needsOnlyNames bool
-	withoutBlocks  bool
+	// beforeLatest is how many more points Latest keeps.
+	beforeLatest  int
+	withoutBlocks bool
 	// passOver, if set, is told of the blocks whose points are only in the bucket, or lost, and those are not read.
 	passOver func(*block.Meta)
 	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.

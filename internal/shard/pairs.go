@@ -3,12 +3,11 @@ package shard
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -26,6 +25,10 @@ type pairs struct {
 	// halves has the stored series. Each of its sets reads all their points, in a span that begins earlier by one of
 	// histories.
 	halves [len(histories)]Set
+	// latest reads only the few newest points that show whether a half is steady.
+	latest Set
+	// needsBoth says that the leader of the last pair was not steady. The next is seldom different.
+	needsBoth atomic.Bool
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
 	// hasSeveralSenders is false if all the series have one rank.
@@ -47,6 +50,13 @@ type pairKey struct {
 
 func (f *finder) hasHalves() bool {
 	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
+}
+
+// hasAllOfLongHistory reports whether selectPairs would find no more: every series that the index has matched has been taken, and
+// none has left memory for that long.
+func (f *finder) hasAllOfLongHistory() bool {
+	since := pair.Before(f.sel.MinT, pair.LongHistory)
+	return len(f.incarnations) == f.matched() && !slices.ContainsFunc(f.shards, func(p selectedShard) bool { return p.evictedMaxT.Load() >= since })
 }
 
 // pairFilter returns a test that is true of the series that have been found and their partners, and of hardly any other.
@@ -84,6 +94,11 @@ func (s *Store) selectPairs(ctx context.Context, sel Selection, hasLived func(mo
 	for i := range f.shards {
 		f.shards[i].minT = max(f.shards[i].minT, sel.MinT)
 	}
+	return s.pairsOf(ctx, f)
+}
+
+// pairsOf returns the Set of a finder that has every half which its selection's pairs may need.
+func (s *Store) pairsOf(ctx context.Context, f *finder) (*Set, error) {
 	set := &Set{store: s, f: f}
 	if err := set.joinPairs(ctx); err != nil {
 		set.Close()
@@ -135,6 +150,11 @@ func (set *Set) joinPairs(ctx context.Context) error {
 	set.pairs.hasSeveralSenders = slices.ContainsFunc(halves, func(h int32) bool { return f.incarnations[h].id.Rank() != f.incarnations[halves[0]].id.Rank() })
 	for i, history := range histories {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withHistory(halves, history)}
+	}
+	if f.sel.Latest {
+		latest := *set.pairs.halves[0].f
+		latest.sel.Latest, latest.sel.beforeLatest = true, pair.SteadyPoints-1
+		set.pairs.latest = Set{store: set.store, f: &latest}
 	}
 	return nil
 }
@@ -223,87 +243,4 @@ func (set *Set) Halves(i int) (_ *Set, from, to int) {
 func (set *Set) IsPair(i int) bool {
 	_, from, to := set.Halves(i)
 	return to-from > 1
-}
-
-// ReadPair returns the halves of series i, of a set that HasPairs, with the history that they need before the span. It overwrites
-// the buffer, whose Disputed it sets. The result lasts until the buffer is next given a pair, or trimmed.
-func (set *Set) ReadPair(ctx context.Context, i int, buffer *Samples) (*pair.Pair, error) {
-	if buffer.pair == nil {
-		buffer.pair = new(pair.Pair)
-	}
-	// The halves lie apart on disk, so each has a reader that keeps its pages for the next pair.
-	readers := [...]*reader{set.store.readers.Get().(*reader), set.store.readers.Get().(*reader)}
-	defer set.store.putReader(readers[1])
-	defer set.store.putReader(readers[0])
-
-	minT := set.f.shards[set.latest(i).part].minT
-	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[i+1])
-	for n := range set.pairs.halves {
-		readers[0].labels = set.NeededLabels(i, readers[0].labels)
-		buffer.pair.Reset(readers[0].labels)
-		if err := set.pairs.halves[n].readHalves(ctx, readers[:], from, to, buffer); err != nil {
-			return nil, err
-		}
-		buffer.pair.PassOver(set.f.sel.LateHalves, set.f.sel.LateAfter)
-		set.learnFailures(ctx, i, histories[n], buffer)
-		if !buffer.pair.NeedsLongHistory(minT) {
-			break
-		}
-	}
-	buffer.Disputed = buffer.pair.Disputed(minT)
-	return buffer.pair, nil
-}
-
-// readHalves adds the stored series from one position up to another to the buffer's pair.
-func (set *Set) readHalves(ctx context.Context, readers []*reader, from, to int, buffer *Samples) error {
-	defer func() { buffer.heldBytes = 0 }()
-	for n := from; n < to; n++ {
-		r := readers[(n-from)%len(readers)]
-		// The caller looks at the context often enough for two halves.
-		if n-from >= len(readers) && ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if err := set.read(ctx, r, n, math.MinInt64, buffer); err != nil {
-			return err
-		}
-		buffer.heldBytes += buffer.BytesAsHalf()
-		held, room := buffer.heldBytes, buffer.Room
-		buffer.pairBytes = max(buffer.pairBytes, held)
-		if held > chunk.LargeRead && room != nil {
-			if err := room(held); err != nil {
-				return err
-			}
-		}
-		if half := buffer.pair.Add(); len(buffer.Histograms) > 0 || cap(buffer.T) > maxPooledPoints || to-from > 2 {
-			buffer.AddTo(half)
-		} else {
-			half.T, half.V, buffer.T, buffer.V = buffer.T, buffer.V, half.T, half.V
-		}
-		buffer.pair.SetLate(set.Late(n))
-		buffer.pair.SetSender(set.ID(n).Rank())
-	}
-	return nil
-}
-
-// BytesAsHalf is about the most memory that the samples take in a pair.Pair.
-func (s *Samples) BytesAsHalf() (bytes int) {
-	const bytesPerPoint = 128
-	for _, h := range s.Histograms {
-		bytes += len(h.Data)
-	}
-	return bytes + bytesPerPoint*(1+len(s.T)+len(s.Histograms))
-}
-
-// readOneWindow is ReadFrom for a series that IsPair.
-func (set *Set) readOneWindow(ctx context.Context, i int, minT int64, into *Samples) error {
-	p, err := set.ReadPair(ctx, i, into)
-	into.Fill(func(points *chunk.Points) {
-		if err == nil {
-			err = p.Raw(ctx, max(minT, set.f.sel.MinT), set.f.sel.MaxT, points)
-		}
-		if set.f.sel.Latest && points.Len() > 1 {
-			points.Keep(points.Len()-1, points.Len())
-		}
-	})
-	return err
 }

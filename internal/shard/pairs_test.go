@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -59,6 +62,49 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 	require.NoError(t, sh.Prepare(t.Context(), d))
 	sh.Delete(d)
 	require.Zero(t, count("paired"))
+}
+
+func TestTheOtherHalfIsReadOnlyWhereThePreferredIsNotSteady(t *testing.T) {
+	const second, begin = 1000, 20_000 * 24 * 60 * 60_000
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	s := New(Config{Blocks: blocks})
+	sh := openShard(t, s, 0, dir, nil)
+	halves := []string{"a", "b"}
+	rank := func(half string) uint64 { return point("t", 0, 0, "__name__", "n", model.HalfLabel, half).ID.Rank() }
+	slices.SortFunc(halves, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	for at := int64(begin); at <= begin+3600*second; at += 15 * second {
+		batch := []model.Series{point("t", at+4*second, 1, "__name__", "apart", model.HalfLabel, halves[1]), point("t", at, 2, "__name__", "one_sender", model.HalfLabel, halves[1])}
+		if at < begin+3600*second {
+			batch = append(batch, point("t", at, 1, "__name__", "apart", model.HalfLabel, halves[0]), point("t", at, 1, "__name__", "one_sender", model.HalfLabel, halves[0]))
+		}
+		sh.Append("t", Origin{At: at}, batch)
+	}
+	// read returns the points that are read of each half for the steps of a minute from 20 minutes until some time.
+	read := func(metric string, until int64, latest bool) (points []int, isDisputed bool) {
+		steps := pair.Steps{End: begin + 1200*second, Range: pair.History, Step: 60 * second, Count: int(until-1200)/60 + 1}
+		sel := everything("t", "__name__", metric)
+		sel.MinT, sel.MaxT, sel.ReplicaLabel, sel.Latest = steps.StartOf(0), begin+until*second, "replica", latest
+		set, err := s.Select(t.Context(), sel)
+		require.NoError(t, err)
+		defer set.Close()
+		var samples Samples
+		p, err := set.ReadInstants(t.Context(), 0, steps, &samples)
+		require.NoError(t, err)
+		for _, half := range p.Halves {
+			points = append(points, half.Len())
+		}
+		return points, samples.Disputed
+	}
+	points, _ := read("apart", 1200, true)
+	require.Equal(t, []int{pair.SteadyPoints}, points, "one instant")
+	points, _ = read("apart", 3540, false)
+	require.Equal(t, []int{196}, points, "a graph")
+	points, _ = read("apart", 3600, false)
+	require.Equal(t, []int{199, 40}, points, "a graph whose last step lacks the preferred half's point")
+	for _, latest := range []bool{false, true} {
+		_, isDisputed := read("one_sender", 1200, latest)
+		require.True(t, isDisputed)
+	}
 }
 
 // Each half is forgotten between two scrapes, so what shows its interval is in an earlier incarnation or block.

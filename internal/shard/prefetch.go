@@ -28,6 +28,10 @@ func (set *Set) Prefetch(i int) {
 		set.prefetch(i, end)
 		return
 	}
+	if !set.pairs.needsBoth.Load() {
+		set.prefetch(i, end) // Those are the preferred halves.
+		return
+	}
 	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[end])
 	for to = min(to, from+2*PrefetchBatch); from < to; from += PrefetchBatch {
 		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to))

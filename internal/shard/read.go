@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
@@ -48,6 +49,7 @@ type reader struct {
 	missed         misses
 	deleted        tombstones // those that match the series
 	labels         model.Labels
+	witness        Samples // the buffer of readWitnesses
 	downsampled    downsampledRead
 }
 
@@ -104,8 +106,8 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	}
 	if err == nil {
 		p.Clip(minT, f.sel.MaxT)
-		if f.sel.Latest && p.Len() > 1 {
-			p.Keep(p.Len()-1, p.Len())
+		if kept := 1 + f.sel.beforeLatest; f.sel.Latest && p.Len() > kept {
+			p.Keep(p.Len()-kept, p.Len())
 		}
 		p.UnwrapReplacements()
 	}
@@ -235,11 +237,7 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	maxT := f.sel.MaxT
 	if f.sel.Latest {
-		for _, t := range r.recent.T {
-			if t <= maxT {
-				minT = max(minT, t)
-			}
-		}
+		minT = max(minT, timeOfLatest(r.recent.T, maxT, f.sel.beforeLatest))
 	}
 	r.begin(p.tenant, l.key)
 	if err := r.readBlocks(p.Shard, served, &f.sel, l.lifetime, minT); err != nil {
@@ -250,6 +248,20 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	r.points.Add(&r.recent, 0, r.recent.Len())
 	return nil
+}
+
+// timeOfLatest returns a time from which on a head has its last point until maxT, and so many before it.
+func timeOfLatest(times []int64, maxT int64, before int) int64 {
+	for _, t := range slices.Backward(times) {
+		if t > maxT {
+			continue
+		}
+		if before == 0 {
+			return t
+		}
+		maxT, before = t-1, before-1
+	}
+	return math.MinInt64
 }
 
 // reading runs a query's step under the shard's lock. A node survives a query that panics, so the

@@ -63,6 +63,9 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if showsHalves {
 		return &Set{store: s, f: f, replicaLabel: sel.ReplicaLabel}, nil
 	}
+	if f.hasHalves() && f.hasAllOfLongHistory() {
+		return s.pairsOf(ctx, f)
+	}
 	if f.hasHalves() {
 		isOfThosePairs, err := f.pairFilter()
 		s.release(f)

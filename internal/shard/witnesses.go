@@ -41,7 +41,7 @@ type WitnessSearch struct {
 
 const (
 	// Witnesses are read by the period, so that a step has the same ones in any graph.
-	witnessPeriod = 30 * 60_000
+	witnessPeriod = 15 * 60_000
 	// These bound the memory that a Set takes for witnesses, which no query accounts for, to about 30 MiB.
 	mostWitnesses, mostCandidates, entriesKept, sightingsKept = 16, 50_000, 4096, 300_000
 )
@@ -127,22 +127,22 @@ func (set *Set) MayHaveAPartner(i int) bool {
 	return set.FollowsTarget(i) && (set.pairs.hasSeveralSenders || last-first <= pair.History)
 }
 
-// ReadInstants is ReadPair for an instant selector, and for a series that FollowsTarget.
-func (set *Set) ReadInstants(ctx context.Context, i int, buffer *Samples) (*pair.Pair, error) {
-	p, err := set.ReadPair(ctx, i, buffer)
-	if err != nil {
-		return nil, err
+// ReadInstants is ReadSteps for an instant selector, and for a series that FollowsTarget.
+func (set *Set) ReadInstants(ctx context.Context, i int, steps pair.Steps, buffer *Samples) (*pair.Pair, error) {
+	p, minT, err := set.readSteps(ctx, i, steps, buffer)
+	if err != nil || minT == allSteady {
+		return p, err
 	}
-	if changes := p.Changes(set.f.shards[set.latest(i).part].minT); len(changes) > 0 {
+	if changes := p.Changes(minT); len(changes) > 0 {
 		err = set.pairs.witnesses().TellScrapes(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, changes)
 	}
 	return p, err
 }
 
-// ReadWindows is ReadPair for the windows of a range function, and for a series that MayHaveAPartner.
-func (set *Set) ReadWindows(ctx context.Context, i int, f pair.Function, buffer *Samples) (*pair.Pair, error) {
-	p, err := set.ReadPair(ctx, i, buffer)
-	if err == nil && p.NeedsLead(set.f.shards[set.latest(i).part].minT, f) {
+// ReadWindows is ReadSteps for the windows of a range function, and for a series that MayHaveAPartner.
+func (set *Set) ReadWindows(ctx context.Context, i int, steps pair.Steps, buffer *Samples) (*pair.Pair, error) {
+	p, minT, err := set.readSteps(ctx, i, steps, buffer)
+	if err == nil && minT != allSteady && p.NeedsLead(minT, steps.Function) {
 		asked := pair.Span{MinT: set.f.sel.MinT, MaxT: set.f.sel.MaxT}
 		err = set.pairs.witnesses().TellLead(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, asked)
 	}
@@ -322,9 +322,11 @@ func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []pair.
 	if !set.HasPairs() {
 		return nil, nil
 	}
-	var buffer Samples
+	r := s.readers.Get().(*reader)
+	defer s.putReader(r)
+	defer r.witness.Trim()
 	for _, i := range set.bestWitnesses() {
-		p, err := set.ReadPair(ctx, i, &buffer)
+		p, err := set.ReadPair(ctx, i, &r.witness)
 		if err != nil {
 			return nil, err
 		}

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`. Also, if one metric of a target has over 256 series, a change of label can show the old series beside the new for up to an interval. That takes a target whose `up` is not sent or cannot be read, or a label that changes in two scrapes running just as a half fails. Give such alerts a `for` of more than one interval.
+A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`. Also, if one metric of a target has over 256 series, a change of label can show the old series beside the new for up to an interval. That takes a target whose `up` is not sent or cannot be read, or a label that changes in two scrapes running just as a half fails. So can a target that stamps its points at even times, if Prometheus tracks their staleness. Give such alerts a `for` of more than one interval.
 
 ## How it was first known
 

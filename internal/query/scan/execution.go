@@ -143,6 +143,7 @@ type cursor struct {
 	set     *shard.Set
 	index   int
 	read    int // points, in this turn
+	effort  int // of reading pairs, since the worker last looked
 	buffer  model.Labels
 	samples shard.Samples
 	omitted *omission
@@ -185,20 +186,17 @@ func (c *cursor) series(ctx context.Context, x *execution, t *Task) (s raw.Serie
 	case !c.set.HasPairs():
 		_, err = c.points(ctx)
 	case t.takesInstants() && c.set.FollowsTarget(c.index):
-		s.Pair, err = c.set.ReadInstants(ctx, c.index, &c.samples)
+		s.Pair, err = c.set.ReadInstants(ctx, c.index, t.steps(), &c.samples)
 	case x.takesLead(t, c):
-		s.Pair, err = c.set.ReadWindows(ctx, c.index, t.function(), &c.samples)
+		s.Pair, err = c.set.ReadWindows(ctx, c.index, t.steps(), &c.samples)
 	case c.set.IsPair(c.index):
-		s.Pair, err = c.set.ReadPair(ctx, c.index, &c.samples)
+		s.Pair, err = c.set.ReadSteps(ctx, c.index, t.steps(), &c.samples)
 	default:
 		_, err = c.points(ctx)
 	}
 	if s.Pair != nil && err == nil {
-		read := s.Pair.Count(t.MinT)
-		if c.set.IsPair(c.index) {
-			read = (read + 1) / 2 // A pair counts once towards max_query_points.
-		}
-		c.read += read
+		c.read += s.Pair.Scrapes(t.MinT) // A pair counts once towards max_query_points.
+		c.effort += s.Pair.Effort()
 	}
 	return s, err
 }
@@ -387,7 +385,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			c.samples.Disputed = false
 			w.disputed.Store(true)
 		}
-		effort += seriesEffort + more
+		effort, c.effort = effort+seriesEffort+more+c.effort, 0
 		if err == nil && effort+c.read >= checkAt {
 			checkAt = effort + c.read + checkEffort
 			err = ctx.Err()

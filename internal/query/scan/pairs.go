@@ -50,18 +50,24 @@ func (t *Task) takesInstants() bool {
 	return t.Kind == Instants || (t.Kind == Pipeline && t.Pipeline.Window.LooksBack())
 }
 
-// function is the task's range function, as far as a node knows it.
-func (t *Task) function() pair.Function {
-	if t.Kind != Pipeline {
-		return pair.Function{}
+// steps returns the task's windows, as far as a node knows them.
+func (t *Task) steps() pair.Steps {
+	switch {
+	case t.Kind == Pipeline:
+		grid, _ := t.Pipeline.InputGrid()
+		return t.Pipeline.Window.Steps(grid)
+	case t.Adjoins || t.Kind == Windows:
+		return pair.Steps{}
+	case t.Kind == Points:
+		return pair.OneStep(t.MinT, t.MaxT)
 	}
-	return pair.FunctionNamed(t.Pipeline.Window.Func)
+	return pair.AnySteps(t.MinT, t.MaxT)
 }
 
 // takesLead reports whether a task's windows of the cursor's series may follow the series' target.
 func (x *execution) takesLead(t *Task, c *cursor) bool {
 	takesWindows := (t.Kind == Pipeline && !t.takesInstants()) || (t.Kind == Windows && x.FollowsTargets)
-	return takesWindows && (c.set.IsPair(c.index) || (c.set.MayHaveAPartner(c.index) && !t.function().IsOfSteps()))
+	return takesWindows && (c.set.IsPair(c.index) || (c.set.MayHaveAPartner(c.index) && !t.steps().Function.IsOfSteps()))
 }
 
 // History is how far before its range a task needs the halves of pairs.

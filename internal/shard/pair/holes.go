@@ -17,13 +17,13 @@ func (p *Pair) prepare() {
 		h := &p.halves[i]
 		h.lo, h.hi, h.holes, h.falls = 0, 0, h.holes[:0], h.falls[:0]
 	}
-	w.steadyFrom, w.steadyUntil = p.steadySpan()
+	w.evenFrom, w.evenUntil = p.evenSpan()
 	w.knowsHoles = w.longest <= w.shortest*3/2
 	p.prepared = true
 }
 
-// steadySpan is the time in which all halves were running and on time, if none has missed a scrape. Otherwise it is empty.
-func (p *Pair) steadySpan() (from, until int64) {
+// evenSpan is the time in which all halves were running and on time, if none has missed a scrape. Otherwise it is empty.
+func (p *Pair) evenSpan() (from, until int64) {
 	isEven := p.windows.longest <= p.windows.shortest*5/4 && !p.isUneven()
 	from, until = math.MinInt64, math.MaxInt64
 	for i := range p.halves {

@@ -81,14 +81,20 @@ func (p *Pair) Instants(minT, maxT int64, into *chunk.Points) {
 		p.instantsOfTwo(minT, into)
 		return
 	}
-	end := noEnd()
+	end, calmUntil := noEnd(), int64(math.MinInt64)
 	p.sweep(func(at place, newest []place) {
+		if at.t < calmUntil {
+			return
+		}
 		if end.at < at.t {
 			end = p.endBefore(at.t, end, into)
 		}
 		var isShown bool
 		if isShown, end = p.judge(at, newest, end); isShown && !endsAt(into, at.t) {
 			copyPoint(into, &p.halves[at.half].stored, int(at.at))
+		}
+		if at.half == 0 && isShown {
+			calmUntil = p.addCalm(at, into)
 		}
 	})
 	p.endBefore(math.MaxInt64, end, into)
@@ -126,6 +132,10 @@ func noEnd() pendingEnd { return pendingEnd{at: math.MaxInt64} }
 // judge says whether an instant selector sees a stored point, and which end is pending after it.
 func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool, _ pendingEnd) {
 	outcome := p.outcome(at)
+	leader, steadyUntil := p.steadyLeader(at.t, newest)
+	if at.t < steadyUntil && outcome != ended {
+		return at == leader, noEnd()
+	}
 	if outcome == live {
 		return !p.repeatsPreferred(at, newest) && !p.isPremature(at, newest), noEnd()
 	}
@@ -134,6 +144,7 @@ func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool
 		return !isExcused, noEnd()
 	}
 	endAt, isTrue := p.trueEnd(at)
+	endAt = max(endAt, steadyUntil)
 	switch h, isOwed := p.owedAt(at); {
 	case isOwed:
 		return false, pendingEnd{at: h.from, isTrue: true, isOwed: true, owed: p.before(at), owedUntil: h.until}
@@ -190,7 +201,9 @@ func medianGap(times []int64, since int64) int64 {
 	if len(gaps) == 0 {
 		return unknown
 	}
-	slices.Sort(gaps)
+	if !slices.IsSorted(gaps) {
+		slices.Sort(gaps)
+	}
 	return gaps[(len(gaps)-1)/2]
 }
 
@@ -228,7 +241,7 @@ func (p *Pair) isSameScrape(at, earlier place) bool {
 	age := at.t - earlier.t
 	// If the earlier point's half has died, that point must stay within the lookback until this half's next.
 	lastsUntilNext := age+interval < History
-	return age < interval && lastsUntilNext && (p.isOfScrapes || !p.hasTargetsStamps(since, at.t))
+	return (age < interval && lastsUntilNext && (p.isOfScrapes || !p.hasTargetsStamps(since, at.t))) || at.t < p.steadyUntil(earlier)
 }
 
 // instantsOfTwo is Instants for two halves that have only live points. That is the usual case, and takes no sweep.

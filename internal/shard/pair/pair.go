@@ -6,6 +6,7 @@
 // what either server would have answered. So the choice is made for each window, once the window is known.
 //
 // Invariants:
+//   - While the preferred half scrapes on the dot, the answer is its own, and the others need not be read. See steady.go.
 //   - If some half has missed no scrape in a window of two intervals or more, the window has all the points of such
 //     a half, and no others. Otherwise it has only points that were sent, and those of different halves are half an
 //     interval apart. The exception is a target that stamps its own points, of which a window has all.
@@ -84,6 +85,8 @@ type half struct {
 	// uneven counts, up to each of stored, the points that are out of step with the two before.
 	uneven []int32
 	late   Late
+	// streak is the last that punctualUntil has found.
+	streak streak
 	// learnedFailures says of each of stored whether its scrape failed. It is nil unless LearnFailures has set it.
 	learnedFailures []bool
 
@@ -114,7 +117,7 @@ func (p *Pair) Reset(l model.Labels) {
 func (p *Pair) Add() *chunk.Points {
 	p.halves = slices.Grow(p.halves, 1)[:len(p.halves)+1]
 	h := &p.halves[len(p.halves)-1]
-	h.rank, h.late, h.learnedFailures = len(p.halves)-1, nil, nil
+	h.rank, h.late, h.learnedFailures, h.streak = len(p.halves)-1, nil, nil, streak{}
 	h.stored.Reset()
 	return &h.stored
 }
@@ -133,6 +136,21 @@ func (p *Pair) Count(minT int64) (points int) {
 	for h := range p.halves {
 		times := p.halves[h].stored.T
 		points += len(times) - countBefore(times, minT)
+	}
+	return points
+}
+
+// Scrapes is Count for a pair that counts once: the mean of two halves, or the first if the others have been read in part.
+func (p *Pair) Scrapes(minT int64) int {
+	times := p.halves[0].stored.T
+	return max(len(times)-countBefore(times, minT), (p.Count(minT)+1)/2)
+}
+
+// Effort is about what it has taken to read the halves, in points. Finding one in memory and in files takes as long as many.
+func (p *Pair) Effort() (points int) {
+	const ofFinding = 300
+	for h := range p.halves {
+		points += ofFinding + p.halves[h].stored.Len()
 	}
 	return points
 }

@@ -72,7 +72,7 @@ func (p *Pair) LearnFailures(informant *Pair) {
 				learned[i] = p.hasFailed(h, i)
 			}
 		}
-		h.learnedFailures = learned
+		h.learnedFailures, h.streak = learned, streak{}
 	}
 }
 

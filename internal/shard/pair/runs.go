@@ -15,6 +15,8 @@ type Steps struct {
 	End, Range, Step int64
 	Count            int
 	Function         Function
+	// areAny is set by AnySteps.
+	areAny bool
 }
 
 // A Run is the steps from one up to another, and the points from which all their windows are cut.
@@ -30,14 +32,21 @@ type Run struct {
 // one run. visit must not change the points.
 func (p *Pair) EachRun(ctx context.Context, s Steps, visit func(Run) error) error {
 	w := &p.windows
-	first := 0
+	first := p.SteadySteps(s)
+	if first > 0 {
+		stored := &p.firstWithPoints().stored
+		all := Stretch{Points: stored, Lo: countBefore(stored.T, s.StartOf(0)), Hi: countUntil(stored.T, s.End+int64(first-1)*s.Step)}
+		if err := visit(Run{To: first, Points: w.concatenate([]Stretch{all})}); err != nil {
+			return err
+		}
+	}
 	finish := func(end int) error {
 		if first == end {
 			return nil
 		}
 		return visit(Run{From: first, To: end, Points: w.concatenate(w.run)})
 	}
-	for step := 0; step < s.Count; step = p.skipPlain(s, step+1) {
+	for step := first; step < s.Count; step = p.skipPlain(s, step+1) {
 		maxT := s.End + int64(step)*s.Step
 		minT := maxT - s.Range + 1
 		chosen, err := p.Window(ctx, minT, maxT, s.Function)
@@ -91,7 +100,7 @@ func (p *Pair) skipPlain(s Steps, step int) int {
 	case len(w.run) == 1 && w.run[0].Points == &w.all:
 		return p.skipStamped(s, step)
 	}
-	return p.skipSteady(s, step)
+	return p.skipEven(s, step)
 }
 
 // skipEmpty follows a window without points, and passes over the steps until some half's next.
@@ -126,8 +135,8 @@ func (p *Pair) skipStamped(s Steps, step int) int {
 	return step
 }
 
-// skipSteady extends a run of the preferred half, for as long as that half is plainly whole.
-func (p *Pair) skipSteady(s Steps, step int) int {
+// skipEven extends a run of the preferred half, for as long as that half is plainly whole.
+func (p *Pair) skipEven(s Steps, step int) int {
 	w, preferred := &p.windows, p.halves[0].measured
 	isLong := s.Range > 2*w.longest
 	if !isLong || len(w.run) != 1 || w.run[0].Points != preferred {
@@ -135,11 +144,11 @@ func (p *Pair) skipSteady(s Steps, step int) int {
 	}
 	times, lo, hi := preferred.T, p.halves[0].lo, w.run[0].Hi
 	maxT, shortest := s.End+int64(step)*s.Step, w.shortest
-	if maxT-s.Range+1-History*int64(oneIf(p.hasLead)) < w.steadyFrom {
+	if maxT-s.Range+1-History*int64(oneIf(p.hasLead)) < w.evenFrom {
 		return step
 	}
 	lo = seek(times, lo, maxT-s.Range+1)
-	for ; step < s.Count && maxT <= w.steadyUntil; step, maxT = step+1, maxT+s.Step {
+	for ; step < s.Count && maxT <= w.evenUntil; step, maxT = step+1, maxT+s.Step {
 		minT, next := maxT-s.Range+1, hi
 		for times[lo] < minT {
 			lo++

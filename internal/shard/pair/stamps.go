@@ -96,7 +96,19 @@ func (p *Pair) keepsTargetsStamps(minT, maxT, movedBy int64) bool {
 	}
 	least, most := p.evidenceBetween(minT+movedBy, maxT), p.evidenceBetween(minT, maxT+movedBy)
 	worst := evidence{turns: most.turns, common: least.common, even: most.even, uneven: least.uneven}
-	return worst.suggestsTarget() && least.common > 0 && least.even+least.uneven > fewJudged
+	return worst.suggestsTarget() && least.common > 0 && least.even+least.uneven > fewJudged && p.leaderIsUneven(minT, maxT, movedBy)
+}
+
+// leaderIsUneven is true only if the leader has a point out of step in every span that keepsTargetsStamps judges.
+func (p *Pair) leaderIsUneven(minT, maxT, movedBy int64) bool {
+	for i := range p.halves {
+		h := &p.halves[i]
+		if times := h.stored.T; countBefore(times, minT) < countUntil(times, maxT+movedBy) {
+			second, last := countBefore(times, minT+movedBy+History-sureHistory)+1, countUntil(times, maxT)-1
+			return second < last && h.uneven[last] > h.uneven[second]
+		}
+	}
+	return false
 }
 
 // hasOneInterval reports whether each half's gaps between two times are all multiples of the shortest of any half.

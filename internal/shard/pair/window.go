@@ -34,8 +34,8 @@ type windows struct {
 	gaps
 	// knowsHoles is false until a window needs the halves' holes. Those of a target that stamps its points never do.
 	knowsHoles bool
-	// From steadyFrom to steadyUntil every half scrapes evenly, and misses nothing.
-	steadyFrom, steadyUntil int64
+	// From evenFrom to evenUntil every half scrapes evenly, and misses nothing.
+	evenFrom, evenUntil int64
 	// all has each measured time once. It is empty until it is needed.
 	all chunk.Points
 	// effort counts the comparisons of two halves since the last look at the context.
@@ -109,6 +109,12 @@ func (p *Pair) Window(ctx context.Context, minT, maxT int64, f Function) ([]Stre
 	w.function = f
 	w.function.ofCounter = f.ofCounter && p.report == NoReport
 	p.moveTo(minT, maxT)
+	if h := p.steadyHalf(); h != nil {
+		if h.lo < h.hi {
+			w.chosen = append(w.chosen, h.inWindow())
+		}
+		return w.chosen, nil
+	}
 	isLed := p.isLed()
 	if len(w.present) > 1 && p.mayHaveEveryTime(isLed) {
 		w.chosen = append(w.chosen, p.allInWindow())
