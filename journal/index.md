@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
 - [How do all series of a target get the same half?](a-targets-half.md)
