@@ -53,6 +53,11 @@ type conn struct {
 	// wholeSince is when the write that it serves had been read, or 0. readAhead counts the bytes read beyond that.
 	wholeSince, readAhead atomic.Int64
 
+	// restsBefore is the round after the one in which it began to rest, or 0 if it does not. listed says that it is among
+	// the Listener's stirred. See resting.go.
+	restsBefore atomic.Uint64
+	listed      atomic.Bool
+
 	// charged is changed only under chargeMu, and stays zero once the connection is closed.
 	chargeMu sync.Mutex
 	charged  atomic.Int64
@@ -67,6 +72,8 @@ type conn struct {
 	// readInRound counts the bytes that it has read since countedRound began.
 	countedRound uint64
 	readInRound  int
+	// largestRead is about the size of the buffer that TLS keeps.
+	largestRead int
 	// hadTurn says that its handshake has begun.
 	hadTurn bool
 }
@@ -86,7 +93,7 @@ func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.endTurn()
-	c.buffer = p
+	c.buffer, c.largestRead = p, max(c.largestRead, len(p))
 	err := c.fill()
 	c.buffer = nil
 	switch {
@@ -130,6 +137,7 @@ func (c *conn) fill() error {
 		c.justAnswered.Store(false)
 		return os.ErrDeadlineExceeded
 	}
+	c.stir()
 	h := c.handle.Load()
 	if h.set != nil || c.reach == ToKernel {
 		done := false
@@ -310,6 +318,11 @@ func (c *conn) Close() error {
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()
 	}
+	if c.stir(); err == nil {
+		if member := c.handle.Load().member; member != nil {
+			member.Closed()
+		}
+	}
 	c.chargeMu.Lock()
 	c.released = true
 	c.listener.charged.Add(-c.charged.Swap(0))
@@ -319,6 +332,7 @@ func (c *conn) Close() error {
 	defer c.listener.mu.Unlock()
 	if _, open := c.listener.conns[c]; open {
 		delete(c.listener.conns, c)
+		delete(c.listener.stirred, c)
 		c.listener.count(c, -1)
 		c.listener.open.Add(-1)
 		if c.secure {

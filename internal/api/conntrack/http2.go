@@ -51,7 +51,7 @@ func (l Limits) leftBy(other *Listener) Limits {
 	left.Connections = func() int { all := l.Connections(); return max(all-int(other.open.Load()), all/2) }
 	left.Bytes = func() int64 {
 		all := l.Bytes()
-		return max(all-other.open.Load()*connectionBytes-other.charged.Load(), all/2)
+		return max(all-other.used(allowance{all, connectionBytes, restingBytes}), all/2)
 	}
 	return left
 }

@@ -18,6 +18,8 @@ const (
 	// connectionBytes is the measured resident memory of an idle connection, and tlsBytes allows for the buffers of TLS.
 	connectionBytes = 32 << 10
 	tlsBytes        = 32 << 10
+	// restingBytes and restingTLSBytes take their places for one that rests. TLS also keeps a buffer for its largest record.
+	restingBytes, restingTLSBytes = 4 << 10, 6 << 10
 	// headerFactor is charged for each byte of unfinished headers. A short line takes many times its length once it is in a map.
 	headerFactor = 16
 	// headerLineBytes is charged for each line of finished headers, besides its text.
@@ -72,11 +74,12 @@ func LimitsFor(memory int64, free func() int64, files func() int) Limits {
 
 // An allowance puts both limits in one unit. Where descriptors are scarcer than memory,
 // a connection's fixed cost is raised until the two run out together.
-type allowance struct{ bytes, perConnection int64 }
+type allowance struct{ bytes, perConnection, perResting int64 }
 
 func (l Limits) allowance() allowance {
 	bytes := l.Bytes()
-	return allowance{bytes, max(connectionBytes, bytes/int64(l.Connections()))}
+	perDescriptor := bytes / int64(l.Connections())
+	return allowance{bytes, max(connectionBytes, perDescriptor), max(restingBytes, perDescriptor)}
 }
 
 // keptAlive is the part of the budget beyond which answers begin to close their connections.
@@ -95,7 +98,7 @@ func (in *Listener) full() bool {
 }
 
 func (in *Listener) used(b allowance) int64 {
-	return in.open.Load()*b.perConnection + in.charged.Load()
+	return in.open.Load()*b.perConnection - in.resting.Load()*(b.perConnection-b.perResting) + in.charged.Load()
 }
 
 func (in *Listener) manyAnonymous() bool {
@@ -112,11 +115,11 @@ func (in *Listener) mayKeepAlive(tenant string) bool {
 		return !in.manyAnonymous()
 	}
 	b := in.limits.allowance()
-	idleBytes := b.perConnection
+	idleBytes, saved := b.perConnection, b.perConnection-b.perResting
 	if in.secure.Load() {
-		idleBytes += tlsBytes
+		idleBytes, saved = idleBytes+tlsBytes, saved+tlsBytes-2*restingTLSBytes
 	}
-	if in.identified.Load()*idleBytes <= b.keptAlive() {
+	if in.identified.Load()*idleBytes-in.resting.Load()*saved <= b.keptAlive() {
 		return true
 	}
 	in.mu.Lock()
@@ -183,6 +186,9 @@ func (in *Listener) usage(b allowance) (tenants, anonymous *usage) {
 		}
 		client := cmp.Or(c.tenant, c.address)
 		cost := b.perConnection + c.charged.Load()
+		if c.rests() {
+			cost -= b.perConnection - b.perResting
+		}
 		age := now - time.Duration(c.since.Load())
 		u.total += cost
 		u.byClient[client] += cost

@@ -77,6 +77,9 @@ type Listener struct {
 
 	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
 	open, identified, charged atomic.Int64
+	// resting counts those that rest, in quiet.
+	resting atomic.Int64
+	quiet   atomic.Pointer[QuietSet]
 
 	// queuedBytes is how much of other requests a connection may have before the headers of one.
 	queuedBytes int
@@ -86,12 +89,15 @@ type Listener struct {
 	// floodedUntil is the time until which wasteful addresses may be turned away.
 	floodedUntil atomic.Int64
 
+	// listing keeps unlistResting out of the middle of unsettled.
+	listing sync.Mutex
+
 	evicting sync.Mutex
 	nextScan time.Duration
 
-	mu      sync.Mutex
-	conns   map[*conn]struct{}
-	tenants map[string]int // how many connections each has
+	mu             sync.Mutex
+	conns, stirred map[*conn]struct{}
+	tenants        map[string]int // how many connections each has
 	// accepted counts the connections since the last round began, and opened counts those of them that each tenant has used.
 	accepted int
 	opened   map[string]int
@@ -109,7 +115,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 	}
 	in := &Listener{
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(), hurry: wakeup.New(),
-		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
+		conns: map[*conn]struct{}{}, stirred: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
 		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2), limits.Handshakes),
 	}
@@ -145,6 +151,7 @@ func (in *Listener) Accept() (net.Conn, error) {
 		in.open.Add(1)
 		in.mu.Lock()
 		in.conns[c] = struct{}{}
+		in.list(c)
 		in.accepted++
 		in.mu.Unlock()
 		return c, nil
@@ -218,11 +225,12 @@ func (in *Listener) Hurry() <-chan struct{} { return in.hurry }
 // time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	in.hurry.Send()
-	now := in.now()
-	for _, c := range in.openConns() {
+	now, stirred := in.now(), in.stirredConns()
+	for _, c := range stirred {
 		c.reviewAnswers(now)
 		c.reportPipelined(now)
 	}
+	in.unlistResting(stirred)
 	if !in.secure.Load() || in.Missed == nil {
 		return in.catchUpWithAll(ctx)
 	}
@@ -235,8 +243,9 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 		return in.catchUpWithAll(ctx) // Something else is slow.
 	}
 	in.reportFlood("TLS handshakes wait for processor time")
-	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
-	return in.awaitConns(ctx, established, in.round.Add(1))
+	round := in.round.Add(1)
+	established := slices.DeleteFunc(in.unsettled(round), func(c *conn) bool { return c.handshaking.Load() })
+	return in.awaitConns(ctx, established, round)
 }
 
 func (in *Listener) catchUpWithAll(ctx context.Context) bool {
@@ -284,7 +293,7 @@ func (in *Listener) readAll(ctx context.Context) bool {
 		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
 		return false
 	})
-	return accepted && in.awaitConns(ctx, in.openConns(), round)
+	return accepted && in.awaitConns(ctx, in.unsettled(round), round)
 }
 
 func (in *Listener) openConns() []*conn {

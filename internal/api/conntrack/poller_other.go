@@ -10,7 +10,7 @@ import (
 const bytesOrHangUp, hangUp = 0, 0
 
 // A poller cannot be opened here, so its other methods are never called.
-type poller struct{}
+type poller struct{ fd int }
 
 func (*poller) open(uint32) error         { return errors.ErrUnsupported }
 func (*poller) close()                    {}

@@ -6,14 +6,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// A QuietSet holds connections whose requests wake no thread, and are found by asking. Its owner must ask every few
-// milliseconds and read them, since CatchUp waits for them as for any other. It is safe for concurrent use.
+// A QuietSet holds connections whose requests wake no thread, and are found by asking. Its owner must wait for them
+// or ask every few milliseconds, and read them, since CatchUp waits for them as for any other. It is safe for concurrent use.
 type QuietSet struct {
 	mu      sync.Mutex
 	poller  poller
-	members map[int32]Member // by descriptor; nil once the set is closed
+	members map[int32]*handle // by descriptor; nil once the set is closed
 
 	// hangUps watches the same sockets, and hungUp is what it has reported lately.
 	hangUps poller
@@ -31,13 +33,15 @@ type hungUp struct {
 
 // A Member is what the owner of a QuietSet knows a connection by.
 type Member interface {
-	// BeforeWaiting is called when the connection leaves the set, by Remove or by a read or write that must wait.
+	// BeforeWaiting is called when the connection leaves the set, by LeaveSet or by a read or write that must wait.
 	BeforeWaiting()
+	// Closed is called when it has been closed while in the set, and its context has ended.
+	Closed()
 }
 
 // NewQuietSet returns an empty set. Its error is errors.ErrUnsupported on any system but Linux.
 func NewQuietSet() (*QuietSet, error) {
-	q := &QuietSet{members: map[int32]Member{}}
+	q := &QuietSet{members: map[int32]*handle{}}
 	if err := q.poller.open(bytesOrHangUp); err != nil {
 		return nil, err
 	}
@@ -48,20 +52,39 @@ func NewQuietSet() (*QuietSet, error) {
 	return q, nil
 }
 
-// Add adds a connection of a Listener, unless it is in the set already. No read or write may be under way.
-func (q *QuietSet) Add(accepted net.Conn, m Member) error { return unwrap(accepted).quieten(q, m) }
+// Add adds a connection of a Listener, unless it is in the set already. No read or write may be under way. It is charged
+// for no buffer until it is next read. A Listener may have its connections in one set only.
+func (q *QuietSet) Add(accepted net.Conn, m Member) error {
+	c := unwrap(accepted)
+	if c.listener.quiet.Load() != q {
+		c.listener.quiet.Store(q)
+	}
+	return c.quieten(q, m)
+}
 
-// Remove takes a connection out, if it is in the set.
-func (q *QuietSet) Remove(accepted net.Conn) { unwrap(accepted).toWaitOn() }
+// LeaveSet takes a connection out of its QuietSet, if it is in one.
+func LeaveSet(accepted net.Conn) {
+	c := unwrap(accepted)
+	c.stir()
+	c.toWaitOn()
+}
 
 // Readable appends to dst the members that have something to read, or whose clients have hung up. It does not wait.
 func (q *QuietSet) Readable(dst []Member) []Member {
+	q.visitReadable(func(_ *conn, m Member) { dst = append(dst, m) }) // If it fails, the next call finds the same.
+	return dst
+}
+
+// visitReadable reports false if it cannot tell.
+func (q *QuietSet) visitReadable(visit func(*conn, Member)) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.members) > 0 {
-		q.poller.ready(func(fd int32) { dst = append(dst, q.members[fd]) }) // If it fails, the next call finds the same.
-	}
-	return dst
+	return q.members != nil && q.poller.ready(func(fd int32) { visit(q.members[fd].conn, q.members[fd].member) })
+}
+
+// Await returns once a member is readable, or sooner than so long. The set must not be closed meanwhile.
+func (q *QuietSet) Await(longest time.Duration) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(q.poller.fd), Events: unix.POLLIN}}, int(longest.Milliseconds()))
 }
 
 // mayHaveHungUp reports false only if the client of a socket in the set has not.
@@ -103,7 +126,7 @@ func (q *QuietSet) watch(h *handle) error {
 		q.poller.remove(h.fd)
 		return err
 	}
-	q.members[h.fd] = h.member
+	q.members[h.fd] = h
 	q.hungUp.Store(nil)
 	return nil
 }

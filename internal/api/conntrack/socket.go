@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -32,7 +33,8 @@ type handle struct {
 	// file and raw are set if Go's poller watches it.
 	file file
 	raw  syscall.RawConn
-	// set and member are set otherwise.
+	// The rest is set otherwise.
+	conn   *conn
 	set    *QuietSet
 	member Member
 }
@@ -68,28 +70,34 @@ func (s *socket) control(f func(fd int32)) bool {
 	return !s.closed
 }
 
-// quieten moves the socket into a set. Go's poller lets go only of a descriptor that is closed, so it takes a copy.
-func (s *socket) quieten(set *QuietSet, m Member) error {
+// quieten moves the socket into a set, where it rests. Go's poller lets go only of a descriptor that is closed, so it takes a copy.
+func (c *conn) quieten(set *QuietSet, m Member) error {
+	s := &c.socket
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.handle.Load()
 	switch {
 	case s.closed:
 		return net.ErrClosed
-	case old.set != nil:
+	case old.set == set:
+		c.rest()
 		return nil
+	case old.set != nil:
+		return errors.New("the connection is in another set")
 	}
 	fd, err := unix.FcntlInt(uintptr(old.fd), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	h := &handle{fd: int32(fd), set: set, member: m}
+	h := &handle{fd: int32(fd), conn: c, set: set, member: m}
 	if err := set.watch(h); err != nil {
 		_ = unix.Close(fd)
 		return err
 	}
 	s.handle.Store(h)
-	return old.file.Close()
+	c.rest()
+	_ = old.file.Close() // The socket stays open.
+	return nil
 }
 
 // toWaitOn returns a handle that Go's poller watches, or nil if the socket is closed.

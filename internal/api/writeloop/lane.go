@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"runtime/debug"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -19,8 +18,8 @@ type Lane func(ctx context.Context, head *rest.Head) Write
 type Write interface {
 	// Tenant returns whom it is for.
 	Tenant() string
-	// Store reads the body and stores it. It may read all of it and then report a pause, and is called again once the task
-	// has been woken.
+	// Store reads the body and stores it. Once, when it has read all of it, it may report a pause. It is called again
+	// when the task has been woken.
 	Store(body io.Reader, t *convoy.Task) (paused bool)
 	// Answer follows the last call of Store.
 	Answer(http.ResponseWriter)
@@ -32,9 +31,7 @@ type stage func(*loop) convoy.Next
 // Step implements convoy.Work, for a connection in which a sweep has found something.
 func (l *loop) Step(t *convoy.Task) (next convoy.Next) {
 	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
-			l.server.ErrorLog.Printf("http: panic serving %v: %v\n%s", l.conn.RemoteAddr(), cause, debug.Stack())
-		}
+		l.report(recover())
 		if l.task = nil; next == convoy.Done {
 			l.write = nil
 			l.endSwept()
@@ -46,7 +43,8 @@ func (l *loop) Step(t *convoy.Task) (next convoy.Next) {
 
 // read takes from the kernel what has come. Whatever is no small write is left to the connection's goroutine.
 func (l *loop) read() convoy.Next {
-	if l.usable = true; l.hasNothingIn(conntrack.ToKernel) {
+	if l.borrowDesk(); l.hasNothingIn(conntrack.ToKernel) {
+		l.usable = true
 		return convoy.Done
 	}
 	l.stage = (*loop).choosePath
@@ -55,43 +53,44 @@ func (l *loop) read() convoy.Next {
 
 // choosePath leaves the bytes in their buffer until the lane has taken the request, and CatchUp waits for either path alike.
 func (l *loop) choosePath() convoy.Next {
-	buffered, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
+	buffered, _ := l.reader.Peek(l.reader.Buffered())
 	head := &l.head.forLane
-	*head = rest.Head{RemoteAddr: l.blank.RemoteAddr}
+	*head = rest.Head{RemoteAddr: l.remote}
 	size, plain := l.head.parseForLane(buffered, head)
 	if plain && l.server.Lane != nil && isSmall(head.Length) {
 		l.write = l.server.Lane(l.ctx, head)
 	}
-	switch {
-	case l.write != nil:
-	case l.takeSmallWrite():
-		l.usable = l.serve()
-		return convoy.Done
-	default:
-		l.usable, l.untilParked = true, writesToPark
+	if l.write == nil {
+		if r := l.takeSmallWrite(); r != nil {
+			l.usable = l.serve(r)
+		} else {
+			l.usable, l.untilParked = true, writesToPark
+		}
 		return convoy.Done
 	}
-	_, _ = l.buffers.Discard(size)
-	l.server.ConnState(l.conn, http.StateActive)
-	if !conntrack.BeginWrite(l.accepted, l.write.Tenant(), size) {
-		l.answer.header.Set("Connection", "close")
-	}
+	_, _ = l.reader.Discard(size)
+	l.server.ConnState(l.conn.Conn, http.StateActive)
+	l.isLast = !conntrack.BeginWrite(l.conn.Conn, l.write.Tenant(), size)
 	l.awaitBody(head.Length)
 	l.stage = (*loop).store
 	return convoy.Yield
 }
 
 func (l *loop) store() convoy.Next {
-	if l.write.Store(&l.body, l.task) {
-		return convoy.Pause
+	if !l.write.Store(&l.body, l.task) {
+		l.stage = (*loop).reply
+		return convoy.Yield
 	}
-	l.stage = (*loop).reply
-	return convoy.Yield
+	if l.reader.Buffered() == 0 { // The next sweep will find it still in the processor's cache.
+		l.returnDesk()
+	}
+	return convoy.Pause
 }
 
 func (l *loop) reply() convoy.Next {
+	l.borrowDesk()
 	l.write.Answer(&l.answer)
-	conntrack.EndWrite(l.accepted)
+	conntrack.EndWrite(l.conn.Conn)
 	l.usable = l.finish()
 	return convoy.Done
 }

@@ -2,12 +2,15 @@ package writeloop
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,92 +29,145 @@ const (
 	closed
 )
 
-// A loop serves the writes of one connection.
+// A loop serves the writes of one connection. While it is parked, this is all that there is of it.
 type loop struct {
-	server  *Server
-	state   atomic.Int32
-	conn    net.Conn
-	buffers *bufio.ReadWriter
-	// accepted is conn as its listener gave it.
-	accepted net.Conn
-	ctx      context.Context
-	// untilParked counts the small writes that it has yet to bring in a row. answered is when the last had its answer.
+	server *Server
+	state  atomic.Int32
+	// conn has the connection as its listener gave it, and what net/http had read of it.
+	conn   returnedConn
+	remote string
+	ctx    context.Context
+	cancel context.CancelFunc
+	// untilParked counts the small writes that it has yet to bring in a row.
 	untilParked int
-	answered    time.Time
+	// answered is when the last had its answer, by Server.now.
+	answered atomic.Int64
+	body     body
+	*desk
 
-	// While the connection is with the sweeper, its goroutine waits to hear from unparked whether it is still usable.
-	sweeper  *sweeper
-	unparked chan bool
 	// stage is the next of a swept request, and task is set while one runs. usable says that the connection may carry another.
 	stage  stage
 	task   *convoy.Task
 	usable bool
-	// write is set while the request is in the lane.
-	write Write
-
-	// These are used again for each request.
-	request, blank *http.Request
-	head           head
-	body           body
-	answer         answer
+	// write is set while the request is in the lane. isLast says that its answer must end the connection.
+	write  Write
+	isLast bool
 }
 
-// run takes over a connection, from which net/http has read the head of a request and no more. It returns once it has
-// closed the connection or given it back.
-func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request) {
-	l.conn, l.buffers = conn, buffers
-	l.accepted, l.unparked = original(conn), make(chan bool, 1)
-	l.state.Store(serving)
-	gaveBack := false
-	defer func() {
-		if !gaveBack {
-			_ = conn.Close()
-		}
-	}()
-	ctx, cancel := context.WithCancel(first.Context())
-	defer cancel()
-	l.body = body{from: buffers.Reader, broken: cancel, ended: func() { conntrack.Buffered(l.ctx, l.buffered) }}
-	l.answer.header = http.Header{}
-	l.ctx = conntrack.Shortcut(context.WithValue(ctx, loopKey{}, l))
-	l.untilParked = writesToPark
-	if historyOf(ctx).mixed {
+// A desk is the memory in which a loop reads a request and writes its answer. It is pooled.
+type desk struct {
+	reader bufio.Reader
+	writer bufio.Writer
+	head   head
+	answer answer
+}
+
+func (l *loop) borrowDesk() {
+	if l.desk != nil {
+		return
+	}
+	if l.desk, _ = l.server.desks.Get().(*desk); l.desk == nil {
+		l.desk = &desk{answer: answer{header: http.Header{}}}
+	}
+	l.reader.Reset(&l.conn)
+	l.writer.Reset(&l.conn)
+	l.body.from = &l.reader
+}
+
+// returnDesk drops whatever its reader holds.
+func (l *loop) returnDesk() {
+	l.server.desks.Put(l.desk)
+	l.desk, l.body.from = nil, nil
+}
+
+// takeOver begins with a connection from which net/http has read the head of a request, and returns that request.
+func (l *loop) takeOver(conn net.Conn, ahead *bufio.Reader, first *http.Request) *http.Request {
+	history := historyOf(first.Context())
+	unread, _ := ahead.Peek(ahead.Buffered())
+	l.conn, l.remote = withUnread(conn, unread, history.ctx), first.RemoteAddr
+	l.ctx, l.cancel = context.WithCancel(history.ctx)
+	l.ctx = conntrack.Shortcut(context.WithValue(l.ctx, loopKey{}, l))
+	l.body = body{broken: l.cancel, ended: func() { conntrack.Buffered(l.ctx, l.buffered) }}
+	if l.untilParked = writesToPark; history.mixed {
 		l.untilParked = mixedWritesToPark
 	}
-	l.blank = (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(l.ctx)
-	l.request = first.WithContext(l.ctx)
-	// net/http has no more use for the request, but keeps it until the loop ends, and its head may take megabytes.
+	l.state.Store(serving)
+	r := first.WithContext(l.ctx)
+	// net/http has no more use for the request, but keeps it while attend runs, and its head may take megabytes.
 	*first = http.Request{}
-	for l.serve() && l.stayParked() && l.awaitRequest() {
-		if !l.takeSmallWrite() {
-			gaveBack = l.giveBack()
+	return r
+}
+
+// attend serves the connection in the calling goroutine, until it has parked it, closed it or given it back. It begins
+// with r, unless that is nil.
+func (l *loop) attend(r *http.Request) {
+	after := l.end
+	defer func() {
+		l.report(recover())
+		after()
+	}()
+	l.borrowDesk()
+	for r == nil || l.serve(r) {
+		r = nil
+		came, isParked := l.awaitRequest()
+		if isParked {
+			after = func() {}
+		}
+		if !came {
+			return
+		}
+		if r = l.takeSmallWrite(); r == nil {
+			if l.giveBack() {
+				after = l.forget
+			}
 			return
 		}
 	}
 }
 
-// buffered returns how many bytes that no request has taken have left the kernel, at least.
-func (l *loop) buffered() int {
-	if _, secure := l.accepted.(*tls.Conn); secure {
-		l.hasNothingIn(conntrack.ToBuffers) // TLS may have read a further record.
+// report takes what recover has returned.
+func (l *loop) report(cause any) {
+	if cause != nil && cause != http.ErrAbortHandler {
+		l.server.ErrorLog.Printf("http: panic serving %v: %v\n%s", l.remote, cause, debug.Stack())
 	}
-	return l.buffers.Reader.Buffered()
 }
 
-// takeSmallWrite takes the next request's head from the buffer, or reports false and leaves it there.
-func (l *loop) takeSmallWrite() bool {
-	buffered, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
-	size, plain := l.head.parse(buffered, l.request)
-	if !plain || !l.server.isSmallWrite(l.request) {
-		return false
+// end closes the connection. With TLS, that may wait for the client.
+func (l *loop) end() {
+	_ = l.conn.Close()
+	l.forget()
+}
+
+func (l *loop) forget() {
+	l.cancel()
+	l.server.mu.Lock()
+	defer l.server.mu.Unlock()
+	delete(l.server.loops, l)
+}
+
+// buffered returns how many bytes that no request has taken have left the kernel, at least.
+func (l *loop) buffered() int {
+	if _, secure := l.conn.Conn.(*tls.Conn); secure {
+		l.hasNothingIn(conntrack.ToBuffers) // TLS may have read a further record.
 	}
-	_, _ = l.buffers.Discard(size)
-	l.server.ConnState(l.conn, http.StateActive)
-	return true
+	return l.reader.Buffered() + len(l.conn.unread)
+}
+
+// takeSmallWrite takes the next request's head from the buffer, or returns nil and leaves it there.
+func (l *loop) takeSmallWrite() *http.Request {
+	buffered, _ := l.reader.Peek(l.reader.Buffered())
+	r := (&http.Request{RemoteAddr: l.remote}).WithContext(l.ctx)
+	size, plain := l.head.parse(buffered, r)
+	if !plain || !l.server.isSmallWrite(r) {
+		return nil
+	}
+	_, _ = l.reader.Discard(size)
+	l.server.ConnState(l.conn.Conn, http.StateActive)
+	return r
 }
 
 // serve answers a request, and reports whether the connection may carry another.
-func (l *loop) serve() bool {
-	r := l.request
+func (l *loop) serve(r *http.Request) bool {
 	r.Body = &l.body
 	l.awaitBody(r.ContentLength)
 	l.server.handler.ServeHTTP(&l.answer, r)
@@ -119,71 +175,95 @@ func (l *loop) serve() bool {
 	if rest.IsBackfill(r) { // It waits for no flush, so a sweep would only slow it.
 		l.untilParked = max(l.untilParked, writesToPark)
 	}
-	*r = *l.blank
+	*r = http.Request{}
 	return usable
 }
 
 // awaitBody follows the taking of a request's head.
 func (l *loop) awaitBody(length int64) {
-	if l.body.left = length; int64(l.buffers.Reader.Buffered()) < length {
+	if l.body.left = length; int64(l.reader.Buffered()) < length {
 		_ = l.conn.SetReadDeadline(time.Now().Add(l.server.ReadTimeout)) // If it is closed, the read says so.
 	}
 }
 
 // finish sends the answer, and reports whether the connection may carry another request.
 func (l *loop) finish() bool {
-	if l.body.err != nil || l.server.stopping.Load() {
+	if l.isLast || l.body.err != nil || l.server.stopping.Load() {
 		l.answer.header.Set("Connection", "close")
 	}
 	now := time.Now()
-	l.answer.writeTo(l.buffers.Writer, now)
+	l.answer.writeTo(&l.writer, now)
 	_ = l.conn.SetWriteDeadline(now.Add(l.server.WriteTimeout))
-	if l.buffers.Flush() != nil {
+	if l.writer.Flush() != nil {
 		return false
 	}
 	// Closing a connection with bytes unread would reset it, and the client might lose its answer.
 	if l.body.left > 0 {
 		_, _ = io.Copy(io.Discard, &l.body)
 	}
-	if l.body.err != nil || l.answer.header.Get("Connection") == "close" {
+	if l.body.err != nil || (len(l.answer.header) > 0 && l.answer.header.Get("Connection") == "close") {
 		return false
 	}
-	l.untilParked, l.answered = max(0, l.untilParked-1), now
+	l.untilParked = max(0, l.untilParked-1)
+	l.answered.Store(int64(now.Sub(l.server.began)))
 	l.answer.reset()
-	l.server.ConnState(l.conn, http.StateIdle)
+	l.server.ConnState(l.conn.Conn, http.StateIdle)
 	return true
 }
 
-// awaitRequest waits for the first bytes of the next request, and reports whether they have come.
-func (l *loop) awaitRequest() bool {
+// awaitRequest waits for the first bytes of the next request, and reports whether they have come. It parks the connection
+// instead, at once on a crowded node and otherwise once it has lingered. The loop is then no longer the caller's.
+func (l *loop) awaitRequest() (came, isParked bool) {
+	if l.isToBeSwept() && l.park() {
+		return false, true
+	}
+	// What has woken a connection is read even if it has come after the idle timeout.
+	s := l.server
+	if err := l.awaitBytes(time.Now().Add(min(s.linger, s.IdleTimeout))); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err == nil, false
+	}
+	idleUntil := s.began.Add(time.Duration(l.answered.Load()) + s.IdleTimeout)
+	if time.Now().Before(idleUntil) && (l.untilParked == 0 || !historyOf(l.ctx).mixed) && l.park() {
+		return false, true
+	}
+	return l.awaitBytes(idleUntil) == nil, false
+}
+
+func (l *loop) awaitBytes(deadline time.Time) error {
 	if !l.state.CompareAndSwap(serving, idle) || l.server.stopping.Load() {
-		return false
+		return net.ErrClosed
 	}
-	_ = l.conn.SetReadDeadline(l.answered.Add(l.server.IdleTimeout))
+	_ = l.conn.SetReadDeadline(deadline)
 	// Some clients send an empty line after a body, which RFC 9112 says to ignore.
-	first, err := l.buffers.Peek(1)
+	first, err := l.reader.Peek(1)
 	for err == nil && (first[0] == '\r' || first[0] == '\n') {
-		_, _ = l.buffers.Discard(1)
-		first, err = l.buffers.Peek(1)
+		_, _ = l.reader.Discard(1)
+		first, err = l.reader.Peek(1)
 	}
-	return err == nil && l.state.CompareAndSwap(idle, serving)
+	if !l.state.CompareAndSwap(idle, serving) {
+		return net.ErrClosed
+	}
+	return err
 }
 
 // giveBack has net/http serve the connection from the unread bytes on. It reports false if the server has stopped.
 func (l *loop) giveBack() bool {
-	unread, _ := l.buffers.Peek(l.buffers.Reader.Buffered())
-	returned := &returnedConn{Conn: l.conn, ctx: historyOf(l.ctx).ctx, unread: bytes.Clone(unread)}
-	// A connection that goes to and fro must not gain a layer each time.
-	if earlier, ok := l.conn.(*returnedConn); ok {
-		returned.Conn = earlier.Conn
-		returned.unread = append(returned.unread, earlier.unread...)
-	}
-	once := &onceListener{conn: returned, address: l.conn.LocalAddr()}
+	unread, _ := l.reader.Peek(l.reader.Buffered())
+	once := &onceListener{conn: new(withUnread(&l.conn, unread, l.conn.ctx)), address: l.conn.LocalAddr()}
+	l.returnDesk()
 	_ = l.server.Serve(once) // It returns as soon as it has begun to serve the connection.
 	return once.conn == nil
 }
 
-// A returnedConn is a connection that has been given back to net/http, with what had been read of its next request.
+// withUnread puts bytes back before a connection's. One that goes to and fro does not gain a layer each time.
+func withUnread(c net.Conn, unread []byte, ctx context.Context) returnedConn {
+	if earlier, ok := c.(*returnedConn); ok {
+		return returnedConn{earlier.Conn, ctx, slices.Concat(unread, earlier.unread)}
+	}
+	return returnedConn{c, ctx, slices.Concat(unread)}
+}
+
+// A returnedConn is a connection that passes between net/http and a loop, with what the one has read and not used.
 type returnedConn struct {
 	net.Conn
 	ctx    context.Context
@@ -203,7 +283,9 @@ func (c *returnedConn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		c.unread = nil
+	}
 	return n, nil
 }
 

@@ -10,12 +10,16 @@
 // some times for each flush, and serves all that has come as one convoy. Its plain writes go to the [Lane] in place of
 // the handler, one stage at a time, and have no http.Request, no timer, and no stack while they wait for the flush.
 //
+// A parked connection has no goroutine and no buffer, so a node that is not crowded parks its idle connections too. It
+// gives each a goroutine again as soon as anything arrives.
+//
 // Invariants:
 //   - A connection is parked only while none of its next request has left the kernel, where conntrack's CatchUp sees it.
-//   - One party uses a loop at a time: its goroutine, the sweeper while it is parked, or the task that a sweep started.
+//   - One party uses a loop at a time: a goroutine, the sweeper while it is parked, or the task that a sweep started.
 //   - Only net/http ever calls a request malformed. Whatever is not plainly a small write reaches it untouched.
 //   - The handler or the lane, and the ConnState hook, are called for each request, just as net/http would call them.
-//   - An idle connection keeps a few kilobytes of its requests' headers at most, since conntrack charges it a fixed amount.
+//   - An idle connection keeps a few kilobytes of its requests' headers at most, and a parked one none, since conntrack
+//     charges each a fixed amount.
 //   - A write's context does not end when its client hangs up after the body. Its handler must ask: see
 //     conntrack.CancelIfGone.
 package writeloop
@@ -42,6 +46,9 @@ type Server struct {
 	isWrite  func(path string) bool
 	stopping atomic.Bool
 	sweeper  atomic.Pointer[sweeper]
+	began    time.Time
+	linger   time.Duration
+	desks    sync.Pool
 
 	mu    sync.Mutex
 	loops map[*loop]struct{}
@@ -62,7 +69,7 @@ func historyOf(ctx context.Context) *history { return ctx.Value(historyKey{}).(*
 // New wraps a server that has its handler, its hooks and all its timeouts, and has not begun to serve. A POST to a path
 // for which isWrite is true must get a short answer, since that is sent only once the handler has returned.
 func New(server *http.Server, isWrite func(path string) bool) *Server {
-	s := &Server{Server: server, handler: server.Handler, isWrite: isWrite, loops: map[*loop]struct{}{}}
+	s := &Server{Server: server, handler: server.Handler, isWrite: isWrite, began: time.Now(), linger: linger, loops: map[*loop]struct{}{}}
 	server.Handler = http.HandlerFunc(s.serve)
 	// The hooks must not notice that a connection has been away.
 	connContext, connState := server.ConnContext, server.ConnState
@@ -92,17 +99,16 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	s.loops[l] = struct{}{}
 	s.mu.Unlock()
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.loops, l)
-	}()
 	conn, buffers, err := hijacker.Hijack()
 	if err != nil {
+		l.cancel = func() {}
+		l.forget()
 		panic(http.ErrAbortHandler)
 	}
-	l.run(conn, buffers, r)
+	l.attend(l.takeOver(conn, buffers.Reader, r))
 }
+
+func (s *Server) now() time.Duration { return time.Since(s.began) }
 
 // Shutdown closes the listeners and the idle connections, and waits until the others have had their answers or ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
@@ -129,13 +135,13 @@ func (s *Server) Close() error {
 	return err
 }
 
-// closeLoops closes the connections of the loops that are in a state, and returns how many loops have yet to end.
+// closeLoops closes the connections of the loops that are parked or in a state, and returns how many loops have yet to end.
 func (s *Server) closeLoops(state int32) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for l := range s.loops {
-		if l.state.CompareAndSwap(state, closed) {
-			conn := l.accepted
+		if l.Closed(); l.state.CompareAndSwap(state, closed) {
+			conn := l.conn.Conn
 			// A task may be using the connection, and then nobody else may write to it, as TLS would in order to close.
 			if secure, ok := conn.(*tls.Conn); ok && state == serving {
 				conn = secure.NetConn()

@@ -12,28 +12,31 @@ import (
 )
 
 const (
-	// reviewEvery is how often parked connections are checked for having been closed, or idle for too long.
-	reviewEvery = time.Second
-	// askEvery is how often a sweeper that has nothing to do asks its Pace.
-	askEvery = 250 * time.Millisecond
-	// A connection is parked once it has brought writesToPark small writes in a row. Moving its socket takes four system
-	// calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
+	// reviewsPerTimeout is how often in the idle timeout parked connections are checked against it.
+	reviewsPerTimeout = 16
+	// askEvery is how often a sweeper that has nothing to do asks its Pace, and looks whether it is to end.
+	askEvery = 100 * time.Millisecond
+	// busyPause is how long a calm node's sweeper pauses if a connection that is still being served has more to read.
+	busyPause = 2 * time.Millisecond
+	// A crowded node parks a connection once it has brought writesToPark small writes in a row. Moving its socket takes five
+	// system calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
 	writesToPark, mixedWritesToPark = 2, 64
+	// linger is how long any other agent's connection keeps its goroutine and buffers after an answer.
+	linger = time.Second
 )
 
 // A Pace says for how long requests may now lie unread, or reports false if each is to be read as it comes.
 type Pace func() (wait time.Duration, crowded bool)
 
-// A sweeper serves the parked connections of a crowded node.
+// A sweeper watches the parked connections. It serves them if the node is crowded, and otherwise wakes them.
 type sweeper struct {
-	set   *conntrack.QuietSet
-	ready []conntrack.Member
-	// open says that connections may be parked.
-	open atomic.Bool
+	set     *conntrack.QuietSet
+	ready   []conntrack.Member
+	crowded atomic.Bool
 }
 
 // Sweep serves small writes in batches, whenever pace allows it, until ctx ends. The server must be serving a
-// conntrack.Listener, and hurry is that listener's Hurry. One call may run at a time.
+// conntrack.Listener, and hurry is that listener's Hurry. One call may run at a time, and no connection is parked without one.
 func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) error {
 	set, err := conntrack.NewQuietSet()
 	if errors.Is(err, errors.ErrUnsupported) {
@@ -43,105 +46,131 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 	}
 	w := &sweeper{set: set}
 	defer set.Close()
-	defer s.unparkAll(w)
+	defer s.unparkAll()
+	defer s.sweeper.Store(nil)
 	s.sweeper.Store(w)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for reviewed := time.Now(); ; {
+	for reviewed := s.now(); ctx.Err() == nil; {
+		tookAll := w.sweep()
+		if now := s.now(); now-reviewed >= s.IdleTimeout/reviewsPerTimeout {
+			reviewed = now
+			s.closeParked(now - s.IdleTimeout)
+		}
+		wait, crowded := pace()
+		if w.crowded.Store(crowded); !crowded && tookAll {
+			set.Await(askEvery)
+			continue
+		} else if !crowded {
+			wait = busyPause
+		}
+		timer.Reset(wait)
 		select {
 		case <-timer.C:
 		case <-hurry:
 		case <-ctx.Done():
-			return nil
-		}
-		w.sweep()
-		wait, crowded := pace()
-		if !crowded || s.stopping.Load() {
-			s.unparkAll(w)
-			timer.Reset(askEvery)
-			continue
-		}
-		w.open.Store(true)
-		timer.Reset(wait)
-		if now := time.Now(); now.Sub(reviewed) >= reviewEvery {
-			reviewed = now
-			s.unpark(func(l *loop) bool { return l.ctx.Err() != nil || now.Sub(l.answered) >= s.IdleTimeout })
 		}
 	}
+	return nil
 }
 
-// sweep starts a task for each parked connection that has something to read.
-func (w *sweeper) sweep() {
+// sweep sees to each parked connection that has something to read. It reports false if another in its set has, too.
+func (w *sweeper) sweep() (tookAll bool) {
 	var c convoy.Convoy
-	w.ready = w.set.Readable(w.ready[:0])
+	w.ready, tookAll = w.set.Readable(w.ready[:0]), true
 	for _, m := range w.ready {
-		if l := m.(*loop); l.state.CompareAndSwap(parked, serving) {
+		switch l := m.(*loop); {
+		case !l.state.CompareAndSwap(parked, serving):
+			tookAll = false
+		case w.crowded.Load():
 			l.stage = (*loop).read
 			c.Add(l)
+		default:
+			l.wake()
 		}
 	}
 	clear(w.ready)
 	c.Start()
+	return tookAll
 }
 
-func (s *Server) unparkAll(w *sweeper) {
-	if w.open.Swap(false) {
-		s.unpark(func(*loop) bool { return true })
-	}
-}
-
-// unpark gives some of the parked connections back to their goroutines. Only the sweeper may call it, so that no task
-// starts while chosen looks at a loop.
-func (s *Server) unpark(chosen func(*loop) bool) {
+// closeParked closes the parked connections that have had no answer since some time.
+func (s *Server) closeParked(since time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for l := range s.loops {
-		if l.state.Load() == parked && chosen(l) && l.state.CompareAndSwap(parked, serving) {
-			l.unparked <- true
+		if time.Duration(l.answered.Load()) <= since {
+			l.Closed()
 		}
 	}
 }
 
-// park leaves the next request to the sweeper, or reports false. Once it has succeeded, the loop is no longer the caller's.
-func (l *loop) park() bool {
-	w := l.sweeper
-	if l.untilParked > 0 || !w.open.Load() || l.ctx.Err() != nil {
-		return false
+func (s *Server) unparkAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for l := range s.loops {
+		if l.state.CompareAndSwap(parked, serving) {
+			l.wake()
+		}
 	}
-	if !l.hasNothingIn(conntrack.ToBuffers) || w.set.Add(l.accepted, l) != nil {
-		return false
-	}
-	// The lock keeps unparkAll from missing this loop.
-	l.server.mu.Lock()
-	defer l.server.mu.Unlock()
-	return w.open.Load() && l.state.CompareAndSwap(serving, parked)
 }
 
-// stayParked lets the sweeper serve the connection for as long as it can, and reports whether it may carry another request.
-func (l *loop) stayParked() bool {
-	if l.sweeper = l.server.sweeper.Load(); l.sweeper == nil {
-		return true
+// wake gives the loop a goroutine, and is the caller's last use of it.
+func (l *loop) wake() {
+	conntrack.LeaveSet(l.conn.Conn)
+	go l.attend(nil)
+}
+
+func (l *loop) isToBeSwept() bool {
+	w := l.server.sweeper.Load()
+	return w != nil && l.untilParked == 0 && w.crowded.Load()
+}
+
+// park leaves the next request to the sweeper, or reports false. Once it has succeeded, the loop is no longer the caller's.
+func (l *loop) park() bool {
+	s := l.server
+	w := s.sweeper.Load()
+	if w == nil || !l.hasNothingIn(conntrack.ToBuffers) || w.set.Add(l.conn.Conn, l) != nil {
+		return false
 	}
-	defer l.sweeper.set.Remove(l.accepted)
-	return !l.park() || <-l.unparked
+	l.returnDesk()
+	if !l.state.CompareAndSwap(serving, parked) {
+		l.borrowDesk()
+		return false
+	}
+	// Whoever has ended the sweeps, the server or the connection meanwhile may have missed this loop.
+	if (s.sweeper.Load() != w || s.stopping.Load() || l.ctx.Err() != nil) && l.state.CompareAndSwap(parked, serving) {
+		conntrack.LeaveSet(l.conn.Conn)
+		l.borrowDesk()
+		return false
+	}
+	return true
 }
 
 // hasNothingIn reports whether a read of the given reach finds neither bytes nor the end of the connection.
 func (l *loop) hasNothingIn(reach conntrack.Reach) bool {
-	if l.buffers.Reader.Buffered() > 0 {
+	if l.reader.Buffered() > 0 {
 		return false
 	}
-	l.buffers.Reader.Reset(l.conn) // The reader that net/http gave it cancels the connection at any error.
-	conntrack.SetReach(l.accepted, reach)
-	_, err := l.buffers.Peek(1)
-	conntrack.SetReach(l.accepted, conntrack.ToClient)
+	conntrack.SetReach(l.conn.Conn, reach)
+	_, err := l.reader.Peek(1)
+	conntrack.SetReach(l.conn.Conn, conntrack.ToClient)
 	return errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// endSwept parks the connection again, or gives it back to its goroutine.
+// endSwept parks the connection again, or leaves it to a goroutine.
 func (l *loop) endSwept() {
-	if usable := l.usable; !usable || !l.park() {
-		l.unparked <- usable
+	if !l.usable {
+		go l.end()
+	} else if !l.isToBeSwept() || !l.park() {
+		l.wake()
+	}
+}
+
+// Closed implements conntrack.Member. It ends the loop if that is parked.
+func (l *loop) Closed() {
+	if l.state.CompareAndSwap(parked, closed) {
+		go l.end()
 	}
 }
 

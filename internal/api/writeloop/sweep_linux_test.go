@@ -31,6 +31,7 @@ type crowd struct {
 	t        *testing.T
 	listener *conntrack.Listener
 	secure   *tls.Config
+	memory   *atomic.Int64 // for connections
 	// calm says that the node is not crowded. No sweep follows the next while held is locked.
 	calm      atomic.Bool
 	held      sync.Mutex
@@ -43,9 +44,11 @@ func withAndWithoutTLS(t *testing.T, test func(t *testing.T, secure bool)) {
 	t.Run("TLS", func(t *testing.T) { test(t, true) })
 }
 
-func startCrowd(t *testing.T, secure bool, idleTimeout time.Duration, handler http.HandlerFunc) *crowd {
+func startCrowd(t *testing.T, secure bool, idleTimeout time.Duration, handler http.HandlerFunc, changes ...func(*crowd)) *crowd {
+	memory := new(atomic.Int64)
+	memory.Store(1 << 30)
 	listener, err := conntrack.Listen("127.0.0.1:0", conntrack.Limits{
-		Connections: func() int { return 10_000 }, Bytes: func() int64 { return 1 << 30 }, Handshakes: 1000,
+		Connections: func() int { return 10_000 }, Bytes: memory.Load, Handshakes: 1000,
 	})
 	require.NoError(t, err)
 	test := &httptest.Server{Listener: listener, Config: &http.Server{
@@ -56,7 +59,11 @@ func startCrowd(t *testing.T, secure bool, idleTimeout time.Duration, handler ht
 		}),
 	}}
 	conntrack.ConfigureServer(test.Config)
-	c := &crowd{Server: New(test.Config, func(path string) bool { return path == "/write" }), t: t, listener: listener}
+	c := &crowd{Server: New(test.Config, func(path string) bool { return path == "/write" }), t: t, listener: listener, memory: memory}
+	c.linger = time.Hour
+	for _, change := range changes {
+		change(c)
+	}
 	if secure {
 		test.StartTLS()
 		c.secure = test.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
@@ -69,7 +76,7 @@ func startCrowd(t *testing.T, secure bool, idleTimeout time.Duration, handler ht
 	sweeping.Go(func() { assert.NoError(t, c.Sweep(ctx, c.pace, listener.Hurry())) })
 	c.endSweeps = func() { cancel(); sweeping.Wait() }
 	t.Cleanup(func() { _ = c.Close(); c.endSweeps() })
-	c.await(func() bool { w := c.sweeper.Load(); return w != nil && w.open.Load() })
+	c.await(func() bool { w := c.sweeper.Load(); return w != nil && w.crowded.Load() != c.calm.Load() })
 	return c
 }
 
@@ -85,6 +92,12 @@ func (c *crowd) pace() (time.Duration, bool) {
 func (c *crowd) await(condition func() bool) {
 	c.t.Helper()
 	require.Eventually(c.t, condition, 2*time.Minute, time.Millisecond)
+}
+
+func (c *crowd) catchesUpSoon() bool {
+	brief, cancel := context.WithTimeout(c.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	return c.listener.CatchUp(brief)
 }
 
 func (c *crowd) count() (loops, parkedLoops int) {
@@ -159,7 +172,7 @@ func TestOnlyTheSmallWritesOfACrowdedNodeAreSwept(t *testing.T) {
 		}
 		c.awaitParked(1)
 		c.calm.Store(true)
-		c.awaitParked(0)
+		c.await(func() bool { return !c.sweeper.Load().crowded.Load() })
 		require.Equal(t, "200 goroutine hi", agent.send(smallWrite).answer())
 	})
 }
@@ -203,9 +216,7 @@ func TestCatchUpWaitsForARequestThatNoSweepHasFound(t *testing.T) {
 			require.True(t, c.listener.CatchUp(t.Context()), "an idle connection delays no heartbeat")
 			agent.send(smallWrite)
 			c.await(func() bool { return len(c.sweeper.Load().set.Readable(nil)) == 1 })
-			brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-			defer cancel()
-			require.False(t, c.listener.CatchUp(brief))
+			require.False(t, c.catchesUpSoon())
 		}()
 		require.True(t, c.listener.CatchUp(t.Context()))
 		require.Equal(t, "200 task hi", agent.answer())
