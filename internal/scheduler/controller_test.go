@@ -47,7 +47,10 @@ type model struct {
 type modelMachine struct {
 	scheduler.Idle
 	probed *scheduler.Process
+	nodes  int
 }
+
+func (m modelMachine) Had() float64 { return modelCores / float64(m.nodes) }
 
 func (m modelMachine) Delay() time.Duration { return m.probed.Delay() }
 
@@ -57,8 +60,8 @@ func (m *model) run(d time.Duration) {
 	<-m.cores
 }
 
-func (m *model) addNode() {
-	machine := modelMachine{modelCores - 1, scheduler.NewProcess()}
+func (m *model) addNode(of int) {
+	machine := modelMachine{modelCores - 1, scheduler.NewProcess(), of}
 	m.nodes = append(m.nodes, scheduler.New(clock.System(), machine, func() int64 { return 16 << 30 }))
 	m.all.Go(func() {
 		const every = 11 * time.Millisecond
@@ -126,8 +129,8 @@ func (m *model) offer(seed uint64, demand []float64) (got []float64) {
 	return got
 }
 
-// The oracle gives each class in turn all that it asks for of what is left. The controller may fall short of that by the
-// guarantees of the later classes. Each node's loads follow each other, so the test also shows that none outlasts its cause.
+// The oracle gives dashboards their assured starts, and then each class in turn all that it asks for of what is left. The
+// controller may fall short of that by the guarantees of the later classes. Each node's loads follow each other, so the test also shows that none outlasts its cause.
 func TestTheProcessorsGoToTheClassesInOrder(t *testing.T) {
 	const slack = 0.2
 	for nodes := 1; nodes <= 3; nodes++ {
@@ -137,7 +140,7 @@ func TestTheProcessorsGoToTheClassesInOrder(t *testing.T) {
 			defer m.all.Wait()
 			defer cancel()
 			for range nodes {
-				m.addNode()
+				m.addNode(nodes)
 			}
 			// Each class in turn is the one that does not fit. The last load fits as a whole.
 			for short := range len(modelClasses) + 1 {
@@ -152,9 +155,15 @@ func TestTheProcessorsGoToTheClassesInOrder(t *testing.T) {
 				got := m.offer(uint64(short), demand)
 				t.Logf("%d nodes: asked %.2f, got %.2f", nodes, demand, got)
 				asked, served := 0.0, 0.0
+				assured := min(demand[2], float64(min(nodes*(modelCores-1), modelCores))*40*(turnsOfWork*turnOf).Seconds()/modelCores)
+				require.Greater(t, got[2], 0.8*assured, "dashboards")
 				for i := range modelClasses {
 					asked, served = asked+demand[i], served+got[i]
-					require.Greater(t, served, min(asked, 1)-slack, "the first %d classes", i+1)
+					left := 1.0
+					if modelClasses[i] < scheduler.Dashboard {
+						left -= assured
+					}
+					require.Greater(t, served, min(asked, left)-slack, "the first %d classes", i+1)
 					require.Positive(t, got[i], "class %d starves", modelClasses[i])
 					if i < short {
 						require.Greater(t, got[i], 0.8*demand[i], "class %d fits", modelClasses[i])

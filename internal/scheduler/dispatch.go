@@ -65,6 +65,7 @@ func (q *Queue) try(f *flow, c *Claim) (Permit, bool) {
 	c.Size = max(1, min(c.Size, q.cfg.Room()/4))
 	c.cost = cmp.Or(c.cost, turnLength)
 	q.noteClaim(f)
+	f.asksMuch = c.cost.Seconds() > seldom*recentPeriod.Seconds()
 	f.shareOfSeries = c.shareOfSeries
 	f.class.shareOfSeries = max(f.class.shareOfSeries, c.shareOfSeries)
 	if len(f.waiters)+len(q.foreground.ready)+len(q.background.ready) > 0 || q.isFull(f) || !q.fits(f, c) || q.pause(f) > 0 {
@@ -89,7 +90,14 @@ func (f *flow) atLimit(c *Claim) bool { return c.Limit > 0 && f.held >= c.Limit 
 
 // grant charges a claim's cost in advance, so that room which falls free all at once does not all go to one tenant.
 func (q *Queue) grant(f *flow, c *Claim) Permit {
-	p := Permit{queue: q, flow: f, size: c.Size, surging: q.isSurging(f)}
+	p := Permit{queue: q, flow: f, size: c.Size, surging: q.isSurging(f), inExcess: q.isInExcess(f)}
+	if p.inExcess {
+		q.excess.held += p.size
+		q.excess.peak = max(q.excess.peak, float64(q.excess.held))
+	}
+	if q.assurance != nil {
+		q.assurance.starts = max(0, q.assurance.starts-1)
+	}
 	f.held += p.size
 	f.class.held += p.size
 	q.used.Add(p.size)
@@ -119,6 +127,9 @@ func (q *Queue) release(p Permit, correction time.Duration) {
 	p.flow.held -= p.size
 	p.flow.class.held -= p.size
 	q.used.Add(-p.size)
+	if p.inExcess {
+		q.excess.held -= p.size
+	}
 	if correction != 0 {
 		q.charge(p.flow, correction)
 	}
@@ -141,7 +152,8 @@ func (q *Queue) unblock(most int) {
 // join returns a waiter for a claim. If the Queue is too long, the waiter has its refusal already.
 func (q *Queue) join(f *flow, c Claim) *waiter {
 	q.arrivals++
-	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, surging: q.isSurging(f), handicap: f.handicap(), position: -1, answer: make(chan error, 1)}
+	q.shortenWait(f, &c)
+	w := &waiter{Claim: c, flow: f, since: q.now, arrival: q.arrivals, tier: q.tierOf(f), handicap: f.handicap(), position: -1, answer: make(chan error, 1)}
 	bounded := c.MaxWait > 0
 	if bounded && q.tooLong(f, c.MaxWaiting) {
 		q.markBackedUp(f)

@@ -114,6 +114,9 @@ func (q *Queue) noteClaim(f *flow) {
 	}
 	f.silentFrom = q.now + usualPeriod/2
 	f.lastUsual = f.usual
+	if q.now >= f.surgingUntil && f.recent <= 2*f.usual {
+		f.beforeSurge = f.usual
+	}
 }
 
 // pause returns how long a flow must wait because it is paced.
@@ -166,7 +169,7 @@ func (q *Queue) isSurging(f *flow) bool { return !f.isUsual() || q.now < f.surgi
 
 // noteDelay keeps what a flow uses from becoming usual at the ordinary rate, for so long.
 func (q *Queue) noteDelay(f *flow, d time.Duration) {
-	if !f.isUsual() {
+	if !f.isUsual() || q.isInExcess(f) {
 		f.surgingUntil = q.now + usualPeriod
 	}
 	f.delayedUntil = max(f.delayedUntil, q.now+d)

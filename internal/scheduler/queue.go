@@ -94,6 +94,9 @@ type Queue struct {
 	standing standing
 	// allowance is nil unless the Queue has a fixed share of the cores.
 	allowance *allowance
+	// excess is nil but for the Queue of writes, and assurance but for that of dashboards.
+	excess    *excess
+	assurance *assurance
 
 	timer              *time.Timer
 	reviewAt           time.Duration // when the timer fires; 0 if it is not set
@@ -121,6 +124,10 @@ type flow struct {
 	// rateOnReturn until returningUntil.
 	silentFrom, returningUntil time.Duration
 	lastUsual, rateOnReturn    float64
+	// beforeSurge is its usual rate when it last used about that.
+	beforeSurge float64
+	// asksMuch says that its latest claim alone is more than a flow uses that works seldom.
+	asksMuch bool
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.
 	position int
 	priority float64
@@ -131,8 +138,8 @@ type waiter struct {
 	flow    *flow
 	since   time.Duration
 	arrival uint64
-	// surging and handicap are its flow's when it came.
-	surging  bool
+	// tier and handicap are its flow's when it came.
+	tier     tier
 	handicap time.Duration
 	position int // in the flow's waiters; -1 once it has an answer
 	answer   chan error
@@ -146,8 +153,8 @@ type Permit struct {
 	size  int64
 	// late is the claim's context if it waited longer than longWait, and otherwise nil.
 	late context.Context
-	// surging says that its flow was when it was granted.
-	surging bool
+	// surging and inExcess say that its flow was when it was granted.
+	surging, inExcess bool
 	// stalled is the room that it holds in place of its own. See StallWrite.
 	stalled *Permit
 }

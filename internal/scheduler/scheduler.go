@@ -12,7 +12,8 @@
 // spent later, by the logs of other nodes, which may even share these processors. So a probe measures how often and how
 // long runnable work waits for a processor (machine.go). By how long, one controller decides how much work of each
 // [Class] may be under way (controller.go). By how often, a tenant that uses far more than usual is paced, well before
-// the node is full (pace.go).
+// the node is full (pace.go). Writes beyond their tenants' usual rates get what is to spare (excess.go), and dashboards
+// always get some starts (assured.go).
 //
 // The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/sharing.md says what users can rely on.
 package scheduler
@@ -67,10 +68,12 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.small = s.NewQueue(QueueConfig{places: s.smallTurnPlaces, pacing: reads})
 	s.large = s.NewQueue(QueueConfig{places: s.largeTurnPlaces, pacing: heavyReads})
 	s.starts = map[Class]*Queue{}
-	for _, c := range []Class{CurrentWindow, Dashboard, EarlyPass, OldWindow} {
+	for _, c := range []Class{CurrentWindow, EarlyPass, OldWindow} {
 		// A tenant holds no more of a window than it leaves free.
 		s.starts[c] = s.NewQueue(QueueConfig{places: func(_ *Queue, f *flow) int64 { return s.places(c) - f.held }})
 	}
+	s.starts[Dashboard] = s.NewQueue(QueueConfig{places: s.dashboardPlaces})
+	s.starts[Dashboard].assurance = &assurance{}
 	s.starts[CatchUp] = s.NewQueue(QueueConfig{places: func(*Queue, *flow) int64 { return s.places(CatchUp) }})
 	s.decoding = s.NewQueue(QueueConfig{places: s.decodingPlaces})
 	s.whole = s.NewQueue(QueueConfig{places: s.smallTurnPlaces})
@@ -80,6 +83,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 		places: s.writePlaces, order: writeOrder, backgroundLast: true,
 		pacing: &pacing{applies: hasSettledWriters, share: writeShare, shareOfSeries: func(string) float64 { return 0 }},
 	})
+	s.writes.excess = &excess{}
 	s.stalled = s.NewQueue(QueueConfig{Room: func() int64 { return min(memoryForWrites()/2, 4*maxWriteBytes) }})
 	s.early = s.newEarlyQueue()
 	return s

@@ -9,6 +9,9 @@ import (
 // But once claims have waited out their time, more are coming than can be served, and those that would wait long are
 // better refused before anything is spent on them. The wait is judged for all tenants together, since each of thousands may
 // have only one claim.
+//
+// Invariant: only claims of its own tier, or of a lower one, get a claim turned away. A refusal costs its sender a backoff and
+// its tenant's alerts a retry horizon, so a flood's queue must not be held against the others.
 
 const (
 	// A queue stands until standsFor after it has refused a claim.
@@ -19,72 +22,75 @@ const (
 	leastHandicap = 50 * time.Millisecond
 )
 
-// A standing is what a Queue knows of the wait of its foreground claims.
-type standing struct {
-	until time.Duration
-	// usual and surging are the waiting claims, by what their flows were when they came.
-	usual, surging crowd
-	// granted is the size granted each second, as of grantedAt.
-	granted   float64
-	grantedAt time.Duration
-}
+// A standing is what a Queue knows of the wait of its foreground claims, by the tiers that their flows had when they came.
+type standing [tiers]crowd
 
-// A crowd is some waiting claims.
+// A crowd is the waiting claims of one tier.
 type crowd struct {
 	size int64
 	// handicaps is the sum of each one's size times its flow's handicap, in milliseconds.
 	handicaps int64
+	// until is when the queue no longer stands for this tier.
+	until time.Duration
+	// granted is the size granted each second after a wait, as of grantedAt.
+	granted   float64
+	grantedAt time.Duration
 }
 
 // count adds a waiter, or takes it away if sign is -1.
 func (s *standing) count(w *waiter, sign int64) {
-	if w.Background {
-		return
+	if !w.Background {
+		c := &s[w.tier]
+		c.size += sign * w.Size
+		c.handicaps += sign * w.Size * w.handicap.Milliseconds()
 	}
-	c := &s.usual
-	if w.surging {
-		c = &s.surging
-	}
-	c.size += sign * w.Size
-	c.handicaps += sign * w.Size * w.handicap.Milliseconds()
 }
 
 // noteAnswer takes the end of a wait.
 func (s *standing) noteAnswer(w *waiter, granted bool, now time.Duration) {
 	s.count(w, -1)
-	switch {
+	switch c := &s[w.tier]; {
 	case w.Background:
 	case granted:
-		s.granted, s.grantedAt = s.rate(now)+float64(w.Size)/recentPeriod.Seconds(), now
+		c.granted, c.grantedAt = c.rate(now)+float64(w.Size)/recentPeriod.Seconds(), now
 	case w.MaxWait > 0 && now-w.since >= w.MaxWait:
-		s.until = now + standsFor
+		s.standFrom(w.tier, now)
 	}
 }
 
-func (s *standing) rate(now time.Duration) float64 {
-	return s.granted * math.Exp(-(now-s.grantedAt).Seconds()/recentPeriod.Seconds())
+// standFrom has the queue stand for a tier, and for those that wait behind it.
+func (s *standing) standFrom(t tier, now time.Duration) {
+	for ; t < tiers; t++ {
+		s[t].until = now + standsFor
+	}
+}
+
+func (c *crowd) rate(now time.Duration) float64 {
+	return c.granted * math.Exp(-(now-c.grantedAt).Seconds()/recentPeriod.Seconds())
 }
 
 // turnsAway reports whether a claim of a flow, which may be nil, would wait too long in a standing queue. It goes by the
-// order of writes: a flow at its usual rate passes all that surge, and one that uses far less than those that wait is never
-// turned away. So the queue is kept short by refusing the tenants that use the most.
+// order of writes: a flow passes all of a higher tier, and one that uses far less than those that wait is never turned away.
+// So the queue is kept short by refusing the tenants that use the most.
 func (q *Queue) turnsAway(f *flow) bool {
-	s := &q.standing
-	if q.now >= s.until || len(q.foreground.ready) == 0 {
+	if q.now >= q.standing[floodTier].until || len(q.foreground.ready) == 0 {
 		return false
 	}
-	ahead, rivals, own := s.usual.size, s.usual, time.Duration(0)
+	t, own := usualTier, time.Duration(0)
 	if f != nil {
 		f.advance(q.now, q.pressure)
-		if own = f.handicap(); q.isSurging(f) {
-			ahead, rivals = ahead+s.surging.size, s.surging
-		}
+		t, own = q.tierOf(f), f.handicap()
+	}
+	rivals := &q.standing[t]
+	ahead, rate := int64(0), 0.0
+	for i := range t + 1 {
+		ahead, rate = ahead+q.standing[i].size, rate+q.standing[i].rate(q.now)
 	}
 	isSmall := rivals.size > 0 && 2*own+leastHandicap < time.Duration(rivals.handicaps/rivals.size)*time.Millisecond
-	if isSmall || float64(ahead) <= s.rate(q.now)*standingWait.Seconds() {
+	if q.now >= rivals.until || isSmall || float64(ahead) <= rate*standingWait.Seconds() {
 		return false
 	}
-	s.until = q.now + standsFor
+	q.standing.standFrom(t, q.now)
 	return true
 }
 
@@ -92,5 +98,5 @@ func (q *Queue) turnsAway(f *flow) bool {
 func (q *Queue) Stands() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.scheduler.clock.Mono() < q.standing.until
+	return q.scheduler.clock.Mono() < q.standing[floodTier].until
 }

@@ -85,26 +85,23 @@ func (s *Scheduler) Writes() *Queue { return s.writes }
 // writePlaces bounds the bytes of the writes under way. The rest of an overload waits outside, undecoded. Writes that are
 // slow while the processors are idle are waiting for a failover, and keeping others out would not help them.
 func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
-	class := LiveWrite
+	if q.isInExcess(f) {
+		return s.excessPlaces(q)
+	}
+	places := q.excess.held + int64(s.window(LiveWrite, 1)*bytesPerCore)
 	if f.Background {
-		class = Bulk
-	} else if q.isSurging(f) && q.now-q.idleAt > settleTime {
-		class = SurgingWrite
+		places = int64(s.window(Bulk, 1) * bytesPerCore)
 	}
 	// Writes that find no place wait in order. If thousands lacked only room, each would be tried again and again.
-	return min(int64(s.window(class, 1)*bytesPerCore), q.cfg.Room()/16*15)
+	return min(places, q.cfg.Room()/16*15)
 }
 
-// writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual
-// rate go before all others, so an overload falls on those who brought it. And a write counts as having come a little
+// writeOrder serves writes in the order in which they came, with two exceptions. Those of a lower tier
+// go before all others, so an overload falls on those who brought it. And a write counts as having come a little
 // later, the more its tenant has lately used. So a backlog delays all tenants about equally, whatever their size, but if
 // some writes must be refused, they are those of the tenants that use the most.
 func writeOrder(q *Queue, f *flow) float64 {
-	order := (f.waiters[0].since + f.handicap()).Seconds()
-	if !q.isSurging(f) {
-		order -= time.Hour.Seconds()
-	}
-	return order
+	return (f.waiters[0].since + f.handicap() + time.Duration(q.tierOf(f))*time.Hour).Seconds()
 }
 
 // handicap is how much later the flow's writes count as having come.

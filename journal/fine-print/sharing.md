@@ -10,7 +10,7 @@ An intake that is slow to read its requests repeats its last heartbeat, so it go
 
 ## Between tenants
 
-A tenant's *usual* rate is its average processor time over 20 seconds, and one that uses more than twice that is *surging*. If it has to wait meanwhile, it counts as surging for 20 seconds more.
+A tenant's *usual* rate is its average processor time over 20 seconds, and one that uses more than twice that is *surging*. If it has to wait meanwhile, it counts as surging for 20 seconds more, and for as long as its excess has to wait.
 For 40 seconds after a start or a silence, and for as long as the backlog then keeps writes waiting, nobody has a usual rate yet, so all live writes are in the first class.
 A surging tenant whose writes wait over a second is *throttled*. Its late writes then hold [its watermark](../../docs/watermark.md) as a refusal does, for all of its senders together, and for up to half of its retry horizon, or all of it after a slow answer.
 
