@@ -176,6 +176,7 @@
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)
 - [A snapshot that holds up nobody](snapshots-without-a-stall.md)
+- [What does a flood get, and what do dashboards keep?](spare-capacity.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
