@@ -196,6 +196,16 @@ func TestARuleOnOneHalfWaitsForThatHalf(t *testing.T) {
 	})
 }
 
+func TestAHalfThatIsLeftOutIsNoWitness(t *testing.T) {
+	p, target := newPairedNode(t), changingTarget{instance: "i", steady: []string{"up"}, roleAt: changingAt(302)}
+	p.Write("t", target.scrapedBy(p.preferred, scrapeTimes(15, 0, 600), 0, neverFails)...)
+	p.Write("t", target.scrapedBy(p.other, scrapeTimes(15, 5, 600), 0, neverFails)...)
+	graph := func(matcher string) map[string]uint64 {
+		return p.graph("sum by (role) (role{"+matcher+"})", 290, 330, 1)
+	}
+	require.Equal(t, graph(`__replica__="`+p.other+`"`), graph(`__replica__!="`+p.preferred+`"`))
+}
+
 // BenchmarkChangingTargets reads an hour of 1,000 targets, whose labels stay or change once. Of six nodes, each holds half of the partitions.
 func BenchmarkChangingTargets(b *testing.B) {
 	end := time.UnixMilli(afterEpoch(3600))

@@ -25,6 +25,8 @@ type pairs struct {
 	// halves has the stored series. Each of its sets reads all their points, in a span that begins earlier by one of
 	// histories.
 	halves [len(histories)]Set
+	// wider is nil if those have all that there is in the LongHistory.
+	wider *widerSet
 	// latest reads only the few newest points that show whether a half is steady.
 	latest Set
 	// needsBoth says that the leader of the last pair was not steady. The next is seldom different.
@@ -52,10 +54,10 @@ func (f *finder) hasHalves() bool {
 	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
 }
 
-// hasAllOfLongHistory reports whether selectPairs would find no more: every series that the index has matched has been taken, and
-// none has left memory for that long.
-func (f *finder) hasAllOfLongHistory() bool {
-	since := pair.Before(f.sel.MinT, pair.LongHistory)
+// hasAllWithin reports whether a search that began some history earlier would find no more: every series that the index has
+// matched has been taken, and none has left memory for that long.
+func (f *finder) hasAllWithin(history int64) bool {
+	since := pair.Before(f.sel.MinT, history)
 	return len(f.incarnations) == f.matched() && !slices.ContainsFunc(f.shards, func(p selectedShard) bool { return p.evictedMaxT.Load() >= since })
 }
 
@@ -78,10 +80,76 @@ func (f *finder) pairFilter() (func(model.SeriesID) bool, error) {
 	}, nil
 }
 
-// selectPairs is Select for a selection that has halves. A half that has no points in the span can still decide which
-// of its partner's are shown, so it searches a wider one. On disk it takes only the pairs that have lived in the span, or it
+// selectPairs is Select for a finder that has halves, which it takes over. A half that has no points in the span can still
+// decide which of its partner's are shown, so it may search a wider one. That is put off if every series has a partner already.
+func (s *Store) selectPairs(ctx context.Context, f *finder) (*Set, error) {
+	if f.hasAllWithin(pair.LongHistory) {
+		return s.pairsOf(ctx, f)
+	}
+	if !f.hasAllWithin(pair.History) || len(f.series)%2 != 0 {
+		defer s.release(f)
+		return s.selectWider(ctx, f)
+	}
+	set, err := s.pairsOf(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	for i := range set.Len() {
+		if !set.IsPair(i) {
+			defer set.Close()
+			return s.selectWider(ctx, f)
+		}
+	}
+	set.pairs.wider = new(widerSet)
+	return set, nil
+}
+
+// A widerSet has the pairs of a Set with all their halves and incarnations in the LongHistory. Few reads need it.
+type widerSet struct {
+	once    sync.Once
+	set     *Set
+	indexes map[pairKey]int
+	err     error
+}
+
+// withLongHistory returns series i as one of a set whose halves may be read with LongHistory.
+func (set *Set) withLongHistory(ctx context.Context, i int) (_ *Set, index int, _ error) {
+	w := set.pairs.wider
+	if w == nil {
+		return set, i, nil
+	}
+	w.once.Do(func() {
+		if w.set, w.err = set.store.selectWider(ctx, set.f); w.err == nil {
+			w.indexes = make(map[pairKey]int, w.set.Len())
+			for n, latest := range w.set.f.series {
+				w.indexes[w.set.f.pairKeyOf(latest)] = n
+			}
+		}
+	})
+	if index, ok := w.indexes[set.f.pairKeyOf(set.f.series[i])]; ok {
+		return w.set, index, nil
+	}
+	return set, i, w.err // It has been deleted meanwhile.
+}
+
+func (w *widerSet) close() {
+	if w.set != nil {
+		w.set.Close()
+	}
+}
+
+func (f *finder) pairKeyOf(latest int32) pairKey {
+	return pairKey{f.incarnations[latest].id.Pair(), f.incarnations[latest].part}
+}
+
+// selectWider searches the LongHistory for the pairs of which a finder has some half. On disk it takes only those, or it
 // would copy the labels of a whole burst of series that has long ended.
-func (s *Store) selectPairs(ctx context.Context, sel Selection, hasLived func(model.SeriesID) bool) (*Set, error) {
+func (s *Store) selectWider(ctx context.Context, found *finder) (*Set, error) {
+	hasLived, err := found.pairFilter()
+	if err != nil {
+		return nil, err
+	}
+	sel := found.sel
 	wide := sel
 	wide.wantsEvicted = hasLived
 	wide.MinT = pair.Before(sel.MinT, pair.LongHistory)
@@ -162,9 +230,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 // numberPairs gives the same number to the series that are halves of one pair in one shard. It drops those of which no
 // half has lived in the span, as so many series have.
 func (f *finder) numberPairs(ctx context.Context, lived int) (numbers []int32, count int, _ error) {
-	keyOf := func(latest int32) pairKey {
-		return pairKey{f.incarnations[latest].id.Pair(), f.incarnations[latest].part}
-	}
+	keyOf := f.pairKeyOf
 	// Clearing a map takes time by the most that it has held.
 	if f.pairing.known == nil || len(f.pairing.known) > 4*lived {
 		f.pairing.known = make(map[pairKey]int32, lived/2)

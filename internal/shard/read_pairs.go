@@ -62,9 +62,8 @@ func (set *Set) readSteps(ctx context.Context, i int, steps pair.Steps, buffer *
 
 func (r *pairRead) read(ctx context.Context, steps pair.Steps) (minT int64, err error) {
 	p := r.buffer.pair
-	if steps.Count == 1 && r.f.sel.Latest && !r.pairs.needsBoth.Load() {
-		next, err := r.readLeader(ctx, &r.pairs.latest)
-		if err != nil || (p.IsSteadyAt(steps.End) && r.mayLeaveOut(next)) {
+	if steps.Count == 1 && r.f.sel.Latest {
+		if isEnough, err := r.readLatest(ctx, steps.End); isEnough || err != nil {
 			return allSteady, err
 		}
 	}
@@ -80,9 +79,7 @@ func (r *pairRead) read(ctx context.Context, steps pair.Steps) (minT int64, err 
 	if steady > 0 && !r.mayLeaveOut(next) {
 		steady = 0
 	}
-	if needsBoth := steady == 0; r.pairs.needsBoth.Load() != needsBoth {
-		r.pairs.needsBoth.Store(needsBoth)
-	}
+	r.setNeedsBoth(steady == 0)
 	if steady > 0 && steady == steps.Count {
 		return allSteady, nil
 	} else if steady > 0 {
@@ -90,6 +87,10 @@ func (r *pairRead) read(ctx context.Context, steps pair.Steps) (minT int64, err 
 	}
 	for n, history := range histories {
 		if n > 0 {
+			if r.Set, r.index, err = r.withLongHistory(ctx, r.index); err != nil {
+				return 0, err
+			}
+			r.from, r.to = int(r.pairs.starts[r.index]), int(r.pairs.starts[r.index+1])
 			next, err = r.readLeader(ctx, &r.pairs.halves[n])
 		}
 		for ; next < r.to && err == nil; next++ {
@@ -105,6 +106,28 @@ func (r *pairRead) read(ctx context.Context, steps pair.Steps) (minT int64, err 
 		}
 	}
 	return minT, nil
+}
+
+// readLatest reads the few newest points of the leader, and if need be of the others. It reports whether the leader's last is what
+// an instant selector sees at some time.
+func (r *pairRead) readLatest(ctx context.Context, t int64) (isEnough bool, _ error) {
+	p := r.buffer.pair
+	next, err := r.readLeader(ctx, &r.pairs.latest)
+	isSteady := err == nil && p.IsSteadyAt(t) && r.mayLeaveOut(next)
+	r.setNeedsBoth(!isSteady)
+	if isSteady || r.mayDispute() {
+		return isSteady, err
+	}
+	for ; next < r.to && err == nil; next++ {
+		err = r.readHalf(ctx, &r.pairs.latest, next, math.MinInt64)
+	}
+	return err == nil && p.KeepNewestOfLeader(), err
+}
+
+func (set *Set) setNeedsBoth(needs bool) {
+	if set.pairs.needsBoth.Load() != needs {
+		set.pairs.needsBoth.Store(needs)
+	}
 }
 
 // readLeader begins the pair anew with the halves up to the first that has points, and returns the position of the next.

@@ -63,16 +63,9 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if showsHalves {
 		return &Set{store: s, f: f, replicaLabel: sel.ReplicaLabel}, nil
 	}
-	if f.hasHalves() && f.hasAllOfLongHistory() {
-		return s.pairsOf(ctx, f)
-	}
 	if f.hasHalves() {
-		isOfThosePairs, err := f.pairFilter()
-		s.release(f)
-		if err != nil {
-			return nil, err
-		}
-		return s.selectPairs(ctx, sel, isOfThosePairs)
+		f.sel = sel // Witnesses are selected by its matchers of the replica label too.
+		return s.selectPairs(ctx, f)
 	}
 	return &Set{store: s, f: f}, nil
 }
@@ -340,6 +333,9 @@ func (set *Set) storedLabels(l *incarnation, buf []byte) model.Labels {
 
 // Close releases the set, after its last use. It may be called again.
 func (set *Set) Close() {
+	if set.pairs != nil && set.pairs.wider != nil {
+		set.pairs.wider.close()
+	}
 	if set.f != nil {
 		set.store.release(set.f)
 		set.f = nil

@@ -112,6 +112,23 @@ func (p *Pair) IsSteadyAt(t int64) bool {
 	return last >= 0 && p.report != MuteReport && t < p.steadyUntil(place{h.stored.T[last], int32(h.rank), int32(last)})
 }
 
+// KeepNewestOfLeader drops all but the leader's last point, if an instant selector plainly sees that: the leader has had the series
+// for SteadyPoints scrapes, and no half has a later point, or one that is not live. It needs only so many points of each half.
+func (p *Pair) KeepNewestOfLeader() (isKept bool) {
+	h := p.firstWithPoints()
+	if h == nil || h.stored.Len() < SteadyPoints || p.report != NoReport || !p.survey().isAllLive || p.surveyed.longest > slowestFollowed {
+		return false
+	}
+	last := h.stored.Len() - 1
+	if p.Count(h.stored.T[last]+1) > 0 {
+		return false
+	}
+	h.stored.Keep(last, last+1)
+	p.halves[0], *h = *h, p.halves[0]
+	p.halves[0].rank, p.halves, p.surveyed.isDone = 0, p.halves[:1], false
+	return true
+}
+
 // steadyHalf returns the leader if it is steady throughout the current window and for some time before, and otherwise nil.
 // A series that has begun within that time follows its lead, which makes the same choice as the target's older series.
 func (p *Pair) steadyHalf() *half {

@@ -77,6 +77,13 @@ func TestTheHalvesThatAreNotReadWouldChangeNoStep(t *testing.T) {
 			if latest.Add().Add(&halves[0], max(last-SteadyPoints, 0), last); latest.IsSteadyAt(until) && halves[0].T[last-1] >= from {
 				require.Equal(t, halves[0].T[last-1], newest[0], where)
 			}
+			for _, half := range halves[1:] {
+				end := countUntil(half.T, until)
+				latest.Add().Add(&half, max(end-SteadyPoints, 0), end)
+			}
+			if latest.KeepNewestOfLeader() && halves[0].T[last-1] >= from {
+				require.Equal(t, halves[0].T[last-1], newest[0], where)
+			}
 		}
 	}
 	require.Greater(t, saved, 5000, "the steps for which only the leader was read")

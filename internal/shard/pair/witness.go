@@ -87,12 +87,23 @@ func (w Witness) isUpOf(changes []Sighting) bool {
 }
 
 func differInALabel(a, b model.Labels) bool {
-	for name, value := range a.All() {
-		if other := b.Get(string(name)); other != nil && !bytes.Equal(value, other) && string(name) != model.MetricName {
+	for {
+		name, value, afterA, hasA := a.Next()
+		other, theirs, afterB, hasB := b.Next()
+		if !hasA || !hasB {
+			return false
+		}
+		order := bytes.Compare(name, other)
+		if order == 0 && !bytes.Equal(value, theirs) && string(name) != model.MetricName {
 			return true
 		}
+		if order <= 0 {
+			a = afterA
+		}
+		if order >= 0 {
+			b = afterB
+		}
 	}
-	return false
 }
 
 // replaces reports whether one series begins in a scrape that ends another.
