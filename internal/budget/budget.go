@@ -118,7 +118,12 @@ func (p *Pool) Give(h Holder, n int64) {
 
 // available is how much more a holder may have if the Pool is of the given size.
 func (p *Pool) available(h Holder, size int64) int64 {
-	return Share(size, p.shared-p.held[h]) - p.held[h]
+	others := p.shared - p.held[h]
+	if !h.Backfill {
+		// The Pool may have shrunk since backfill took its half, and mostly does so because of that backfill.
+		others -= max(0, p.backfill-size/2)
+	}
+	return Share(size, others) - p.held[h]
 }
 
 func (p *Pool) take(h Holder, n int64) bool {
