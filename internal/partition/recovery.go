@@ -43,15 +43,6 @@ func (r *Replica) NoteLoss(ctx context.Context, at time.Time) error {
 // RecoveredAt returns the time of the latest recovery, or 0 if there was none.
 func (r *Replica) RecoveredAt() int64 { return r.recoveredAt.Load() }
 
-// SaveList brings the bucket's list of blocks up to date. Points that are sealed after a recovery may have holes, so
-// they reach the bucket together with its time.
-func (r *Replica) SaveList(ctx context.Context, generations map[string]uint64) error {
-	if r.shard.HasHead() {
-		return r.SaveHead(ctx)
-	}
-	return r.shard.SaveRecoveredList(ctx, generations, r.RecoveredAt())
-}
-
 // SaveHead is shard.Shard.SaveHead.
 func (r *Replica) SaveHead(ctx context.Context) error { return r.shard.SaveHead(ctx, r.ProposeBlocks) }
 

@@ -59,7 +59,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		},
 		MayExpire:        n.catalog.MayExpire,
 		ConfirmRetention: leader.unlessCopy(n.retentionConfirmer()),
-		ConfirmBucket:    blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
+		Guard:            n.guard,
 		Damaged: func(p model.Partition, _ error) {
 			// A partition's only replica cannot be repaired from another, so it goes on serving what is undamaged.
 			if len(n.catalog.Replicas(p)) != 1 {
@@ -124,7 +124,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		)
 	}
 	n.compactor = compactor.New(compactor.Config{
-		Replicas: n.replicas, Claim: leader.claim, Generations: n.appliedGenerations,
+		Replicas: n.replicas, Claim: leader.claim,
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)

@@ -191,7 +191,7 @@ func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
 		to := from + window.Count(b.points.T[from:])
 		w := b.writers[window]
 		if w == nil {
-			out, err := b.blocks.Create(cmp.Or(b.namedFor, b.next).NewName())
+			out, err := b.blocks.Create(b.next.NewName())
 			if err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -54,8 +55,7 @@ func (n *sagaNode) start(from *vfstest.Memory, snapshot savedSnapshot) {
 	removeAllBut(n.t, dir, snapshot.files)
 	n.shard = openShard(n.t, New(Config{
 		Clock: n.saga, Blocks: blocks, BlockDuration: simulatedBlockDuration, Leadership: n,
-		ClusterVersion: func() release.Version { return n.version },
-		Damaged:        func(_ model.Partition, err error) { n.t.Error(err) },
+		Damaged: func(_ model.Partition, err error) { n.t.Error(err) },
 	}), 0, dir, snapshot.state)
 }
 
@@ -74,11 +74,10 @@ func (n *sagaNode) step() {
 	}
 	switch k := n.rng.IntN(60); {
 	case k < 26:
-		_, err := n.shard.compactAtVersion(n.t.Context(), n.now.Load(), n.propose)
+		_, err := n.compact()
 		n.note("fenced a lost majority", errors.Is(err, errFenced) && n.log != n.live)
 	case k < 29:
 		_ = n.shard.SaveHead(n.t.Context(), n.propose)
-		_ = n.shard.SaveList(n.t.Context(), nil)
 	case k < 35:
 		_ = n.collect()
 	case k < 38:
@@ -104,9 +103,7 @@ func (n *sagaNode) step() {
 func (n *sagaNode) restart() {
 	n.Bucket = n.bucket()
 	if n.id == 2 && n.oneIn(2) {
-		n.hadCopyWithoutHead = n.hadCopyWithoutHead || n.isUpgraded && !n.shard.HasHead()
 		n.Bucket = bucket.InFolder(n.objects.Crash(nil))
-		n.copies = append(n.copies, n.Bucket)
 		n.note("used a copy of the bucket", true)
 	}
 	from := n.log.nodes[n.rng.IntN(len(n.log.nodes))]
@@ -160,12 +157,6 @@ func (n *sagaNode) propose(_ context.Context, encoded []byte) error {
 	list := decodeList(n.t, encoded)
 	n.t.Logf("log %d is offered %s", n.log.id, describe(list))
 	n.note("took over from version 8", list.HasHead() && !n.shard.HasHead() && list.ID == n.shard.logged.ID)
-	if !list.HasHead() && list.ID != n.shard.logged.ID {
-		n.idsWithoutHead++
-	}
-	for _, m := range list.Blocks {
-		n.mayDangle[m.Name] = n.mayDangle[m.Name] || n.hadCopyWithoutHead && !list.HasHead()
-	}
 	n.log.add(func(sh *Shard) { sh.Publish(list) })
 	if err := n.reachLog(); err != nil {
 		return err
@@ -191,7 +182,32 @@ func (n *sagaNode) NoteLoss(context.Context, model.Partition) error {
 	return nil
 }
 
-func (n *sagaNode) MayWriteHead(context.Context, blockstore.HeadWrite) error { return nil }
+func (n *sagaNode) MayWriteHead(context.Context, blockstore.HeadWrite) error {
+	if n.version == release.V8 {
+		return errNoHeadYet
+	}
+	return nil
+}
+
+var errNoHeadYet = errors.New("version 8 has no head")
+
+// compact leaves what version 8 did, for as long as the history is at that: blocks in the bucket, and no head.
+// It seals on the disks, and then moves those blocks.
+func (n *sagaNode) compact() (progress bool, err error) {
+	if logged, _ := n.shard.lists(); n.version == release.V8 && logged.Version == 0 {
+		return true, n.propose(n.t.Context(), (&block.List{ID: n.rng.Uint64(), Version: 1}).Encode())
+	}
+	progress, err = n.shard.Compact(n.t.Context(), n.now.Load(), n.propose)
+	if logged, served := n.shard.lists(); errors.Is(err, errNoHeadYet) && !logged.InBucket && logged == served.List && len(logged.Blocks) > 1 {
+		uploaded, _ := n.shard.findInBucket(n.t.Context(), logged.Blocks)
+		if mayHaveACopy := n.id == 2; !mayHaveACopy && len(uploaded) == len(logged.Blocks) {
+			next := *logged
+			next.Version, next.InBucket = next.Version+1, true
+			return true, n.propose(n.t.Context(), next.Encode())
+		}
+	}
+	return progress, err
+}
 
 func (n *sagaNode) Self() rpc.NodeID                        { return n.id }
 func (n *sagaNode) Handle(method rpc.Method, h rpc.Handler) { n.serve[method] = h }

@@ -68,13 +68,8 @@ type saga struct {
 	late []func()
 	// listing is an old one.
 	listing []string
-	copies  []bucket.Bucket
 
-	// mayDangle has the blocks that a list of version 8 has named since a replica had a copy of the bucket. The
-	// bucket may lack those (bug D330), though none of their points.
-	mayDangle                      map[string]bool
-	isUpgraded, hadCopyWithoutHead bool
-	idsWithoutHead                 int
+	isUpgraded bool
 
 	live  *sagaLog
 	nodes []*sagaNode
@@ -359,7 +354,7 @@ func (s *saga) pointsOf(list *SavedList) facts {
 	present := *list.Blocks
 	present.Blocks = slices.DeleteFunc(slices.Clone(present.Blocks), s.isMissing)
 	for _, m := range list.Blocks.Blocks {
-		require.True(s.t, present.Names(m.Name) || s.mayDangle[m.Name], "a list names %s, which is missing", m.Name)
+		require.True(s.t, present.Names(m.Name), "a list names %s, which is missing", m.Name)
 	}
 	if all, isKnown := s.points[string(list.State)]; isKnown {
 		return all
@@ -430,44 +425,6 @@ func (s *saga) check(n *sagaNode) error {
 	return nil
 }
 
-// giveUpDanglingBlocks is the operator's remedy for bug D330: each replica leads in turn, and gives up the blocks that
-// are missing. No point is excused for it. What still fails afterwards is found by heal.
-func (s *saga) giveUpDanglingBlocks() {
-	for _, n := range slices.Repeat(s.live.nodes, 3) {
-		n.catchUp()
-		for progress := true; progress; {
-			progress, _ = n.shard.compactAtVersion(s.t.Context(), s.now.Load(), n.propose)
-		}
-		for _, m := range n.shard.served.Blocks {
-			for _, other := range s.live.nodes {
-				other.catchUp()
-			}
-			if s.mayDangle[m.Name] && s.isMissing(m) {
-				s.t.Logf("giving up %s: %v", m.Name, n.shard.GiveUp(s.t.Context(), m.Name, n.propose))
-			}
-		}
-	}
-	s.live.nodes[0].catchUp()
-}
-
-// fetchFromCopiesIfAllAreStuck is the remedy for the rare end of bug D330, in which no replica finds any block.
-func (s *saga) fetchFromCopiesIfAllAreStuck() {
-	for _, n := range s.live.nodes {
-		if _, err := n.shard.compactAtVersion(s.t.Context(), s.now.Load(), n.propose); !errors.Is(err, errWrongBucket) {
-			return
-		}
-	}
-	s.t.Log("every replica takes its bucket for the wrong one")
-	for _, m := range s.live.nodes[0].shard.logged.Blocks {
-		for _, copied := range s.copies {
-			name := path.Join(sagaFolder, m.Name)
-			if data, _, err := copied.Load(s.t.Context(), name); err == nil && s.mayDangle[m.Name] {
-				require.NoError(s.t, vfs.WriteAtomic(s.objects, name, data))
-			}
-		}
-	}
-}
-
 // heal ends the faults. Everything must then be sealed, and nothing else of the line be left in the bucket.
 func (s *saga) heal() {
 	s.calm, s.version = true, release.V9
@@ -480,14 +437,10 @@ func (s *saga) heal() {
 		n.start(n.disk, n.snapshot)
 		n.catchUp()
 	}
-	if s.hadCopyWithoutHead {
-		s.giveUpDanglingBlocks()
-		s.fetchFromCopiesIfAllAreStuck()
-	}
 	leader := s.live.nodes[0]
 	for steps, progress := 0, true; progress; steps++ {
 		var err error
-		progress, err = leader.shard.compactAtVersion(s.t.Context(), s.now.Load(), leader.propose)
+		progress, err = leader.compact()
 		if errors.Is(err, errFenced) {
 			aside := path.Join(sagaFolder, s.read(blockstore.HeadName).Blocks.AsideName())
 			progress, err = true, s.objects.Rename(path.Join(sagaFolder, blockstore.HeadName), aside)
@@ -513,7 +466,6 @@ func (s *saga) heal() {
 	names, _ := s.objects.List(sagaFolder)
 	for _, name := range names {
 		mayStay := len(head.Blocks.Line.SetAside) > 0 && !strings.HasPrefix(name, fmt.Sprintf("%016x", head.Blocks.ID))
-		mayStay = mayStay || s.mayDangle[name] && s.idsWithoutHead > block.RememberedPredecessors // bug D330
 		require.True(s.t, path.Ext(name) != ".block" || head.Blocks.Names(name) || mayStay, "%s stays for good", name)
 	}
 }
@@ -522,7 +474,7 @@ func newSaga(t *testing.T, seed uint64) *saga {
 	return &saga{
 		t: t, rng: rand.New(rand.NewPCG(seed, 2)), objects: vfstest.NewMemory(), version: release.V8,
 		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{}, owed: facts{}, erased: facts{}, undeleted: facts{},
-		points: map[string]facts{}, mayDangle: map[string]bool{},
+		points: map[string]facts{},
 	}
 }
 

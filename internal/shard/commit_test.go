@@ -5,9 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
-	"path"
-	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -18,62 +15,8 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
-
-// versionFor returns the cluster version at which a story runs: 8, unless TestStoriesWithAHead tells it.
-func versionFor(t *testing.T) func() release.Version {
-	if strings.HasPrefix(t.Name(), "TestStoriesWithAHead/") {
-		return func() release.Version { return release.V9 }
-	}
-	return func() release.Version { return release.V8 }
-}
-
-func TestStoriesWithAHead(t *testing.T) {
-	for _, story := range []func(*testing.T){
-		TestReplicasKeepEveryPointThroughSealingAndFaults,
-		TestDeletedPointsStayGoneThroughSealingAndFaults,
-		TestAReplicaThatIsBehindPublishesNothing,
-		TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint,
-		TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards,
-		TestAFollowerFetchesADisputedBlockBeforeItDropsItsFiles,
-		TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock,
-		TestGivingUpABlockLosesNoPointThatAFollowerStillHas,
-		TestALeaderThatNeverSawThePartitionsOnlyBlockSavesItsPoints,
-		TestNoBlockIsGivenUpWhileAReplicaCannotSaveItsPoints,
-		TestPointsThatAReplicaStillHasOutlastTheLossOfTheirBlock,
-		TestADamagedBlockThatWasGivenUpStopsNoRescue,
-		TestARescuedPointStandsThoughTheFollowersHaveDifferentLists,
-		TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock,
-		TestTheEarliestValueThatAnyFollowerHasKeptStands,
-		TestARescuedPointGivesWayToAnEarlierOneThatWasNotLost,
-		TestARescuedPointStandsAgainstABlockThatBeginsEarlierAndEndsLater,
-		TestARescuedPointStandsAgainstAnotherFollowersBlockThatBeginsEarlierAndEndsLater,
-		TestBlocksRecordTheirPeriodsBesideOldOnesThatDoNot,
-		TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade,
-		TestAReplicaThatDoesNotAnswerKeepsNoCopyOnAFullDisk,
-		TestSealingGoesOnThoughTheListingLacksTheFirstBlock,
-		TestSealingAndCollectingGoOnThoughTheListingLacksAMergedBlock,
-		TestABlockThatOnlyTheListingLacksIsNotUploadedAgain,
-	} {
-		t.Run(path.Ext(runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name())[1:], story)
-	}
-}
-
-// replicasWithAHead is replicasOn at cluster version 9.
-func replicasWithAHead(t *testing.T, buckets ...bucket.Bucket) []bucketUser {
-	r := replicasOn(t, buckets...)
-	finalize(r...)
-	return r
-}
-
-func finalize(r ...bucketUser) {
-	for _, each := range r {
-		each.store.cfg.ClusterVersion = func() release.Version { return release.V9 }
-		each.store.cfg.Leadership = &lossCounter{}
-	}
-}
 
 type lossCounter struct {
 	soleLeadership
@@ -107,7 +50,7 @@ func (r bucketUser) objects(t *testing.T) []string {
 
 func TestAnUploadThatNoHeadEverNamedIsCollectedThoughTheHeadIsDamaged(t *testing.T) {
 	shared := emptyBucket()
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	c, _ := r[0].newCompaction(t.Context(), start, nil)
 	require.NoError(t, r[0].blocks.WriteRecord(t.Context(), c.next.NewName(), nil))
@@ -123,7 +66,7 @@ func TestAnUploadThatNoHeadEverNamedIsCollectedThoughTheHeadIsDamaged(t *testing
 func TestNothingIsSealedIntoABucketThatRefusesWhatIsMissingUntilItIsMended(t *testing.T) {
 	shared := emptyBucket()
 	b := &buckettest.Faulty{Bucket: secretiveBucket{shared}}
-	r := replicasWithAHead(t, b)
+	r := replicasOn(t, b)
 	endPeriod(1, start, r...)
 	_, err := lead(t, r...)
 	require.ErrorIs(t, err, bucket.ErrUnfit)
@@ -142,44 +85,11 @@ func (b secretiveBucket) Load(ctx context.Context, name string) ([]byte, bucket.
 	return data, tag, err
 }
 
-func TestAnUpgradedPartitionGoesOnSealingWhileItsBucketIsUnfitForAHead(t *testing.T) {
-	r := replicasOn(t, secretiveBucket{emptyBucket()})
-	sealValue(t, r, longAgo, 1)
-	finalize(r...)
-	sealValue(t, r, start, 1)
-	_, err := lead(t, r...)
-	require.ErrorIs(t, err, bucket.ErrUnfit)
-	require.EqualValues(t, 2, r[0].served.Sealed)
-}
-
-func TestTheFirstHeadTakesOverFromVersion8AndADiskFromBeforeLeavesItsBlocksAlone(t *testing.T) {
-	lagging := &laggingBucket{Bucket: emptyBucket()}
-	r := replicasOn(t, lagging.Bucket, lagging)
-	upgraded, old := r[:1], r[1:]
-	sealValue(t, r, longAgo, 1)
-	require.NoError(t, old[0].Adopt(t.Context()))
-	saveAndCollect(t, r[0])
-	lagging.freeze(t)
-	finalize(upgraded...)
-	settleBlocks(t, r[0].Shard, start)
-	saveAndCollect(t, r[0])
-	sealed := r[0].head(t).Blocks.Blocks[0].Name
-	isMilestone := func(name string) bool { return strings.HasSuffix(name, "reached") }
-	require.Equal(t, []string{sealed, blockstore.HeadName}, slices.DeleteFunc(r[0].objects(t), isMilestone))
-
-	finalize(old...)
-	old[0].DeleteTenant("a")
-	settleBlocks(t, old[0].Shard, start)
-	saveAndCollect(t, old[0])
-	require.Empty(t, old[0].served.Blocks)
-	require.Contains(t, r[0].objects(t), sealed)
-}
-
 // missAMergeUnderAnotherID returns a replica that has logged the second of two blocks, and not adopted it. The other
 // has then sealed a new series, lost its head and so taken a new ID, merged all, and deleted the inputs.
 func missAMergeUnderAnotherID(t *testing.T) bucketUser {
 	shared := emptyBucket()
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	require.NoError(t, r[1].Adopt(t.Context()))
 	sealValue(t, r, longAgo+1, 1)
@@ -224,7 +134,7 @@ func TestAnOldDiskKeepsItsOwnPointsAndSetsTheHeadAside(t *testing.T) {
 
 func TestARecoveryRepeatsADeletionThatOnlyTheHeadKnowsOf(t *testing.T) {
 	shared := emptyBucket()
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	for _, each := range r {
 		each.Append("a", Origin{At: start}, []model.Series{point("a", start, 1, "__name__", "m")})
@@ -245,7 +155,7 @@ func TestARecoveryRepeatsADeletionThatOnlyTheHeadKnowsOf(t *testing.T) {
 func TestALeaderThatNeverSawALostBlockBuildsItAgain(t *testing.T) {
 	for _, third := range []int64{longAgo + 30*24*hour, start} {
 		shared := emptyBucket()
-		r := replicasWithAHead(t, shared, shared)
+		r := replicasOn(t, shared, shared)
 		lost := missALostBlockAt(t, r, third)
 		for range 2 {
 			_, err := lead(t, r[1], r[0])
@@ -262,7 +172,7 @@ func TestAMinorityWithAnotherBucketLogsNoListAndKeepsItsPoints(t *testing.T) {
 		objects := vfstest.NewMemory()
 		theirs := &buckettest.Faulty{Bucket: bucket.InFolder(objects)}
 		buckets := slices.Repeat([]bucket.Bucket{theirs}, minority)
-		r := replicasWithAHead(t, append(buckets, slices.Repeat([]bucket.Bucket{theirs.Bucket}, minority+1)...)...)
+		r := replicasOn(t, append(buckets, slices.Repeat([]bucket.Bucket{theirs.Bucket}, minority+1)...)...)
 		sealValue(t, r, longAgo, 1)
 		logged := r[0].logged
 		endPeriod(2, longAgo+1, r...)
@@ -282,7 +192,7 @@ func TestAMinorityWithAnotherBucketLogsNoListAndKeepsItsPoints(t *testing.T) {
 
 // The blocks were copied last, so the copy has all of them, and an older head.
 func TestAClusterGoesOnWithACopyOfItsBucketWhoseHeadIsBehind(t *testing.T) {
-	r := replicasWithAHead(t, emptyBucket())
+	r := replicasOn(t, emptyBucket())
 	sealValue(t, r, longAgo, 1)
 	older := r[0].head(t)
 	sealValue(t, r, longAgo+1, 1)
@@ -296,7 +206,7 @@ func TestAClusterGoesOnWithACopyOfItsBucketWhoseHeadIsBehind(t *testing.T) {
 // This is a limit (V300). Nothing tells a copy at the bucket's own address from the bucket.
 func TestTheBucketOfAMajorityWithoutRoomIsTheClustersOwnWhileTheRestAreDown(t *testing.T) {
 	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasWithAHead(t, copied, copied, its)
+	r := replicasOn(t, copied, copied, its)
 	its.Set(buckettest.Fault{Down: true})
 	sealValue(t, r, longAgo, 1)
 	r[0].dropForLackOfRoom(t)
@@ -315,7 +225,7 @@ func TestTheBucketOfAMajorityWithoutRoomIsTheClustersOwnWhileTheRestAreDown(t *t
 // The partition was recovered from a replica that lacked a point. Then a lost node turns up, and is recovered instead.
 func TestADiskFromBeforeARecoveryKeepsThePointsThatTheRecoveredLogLacked(t *testing.T) {
 	shared := emptyBucket()
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	appendNamed(r[1].Shard, "red", longAgo, "only here")
 	r[0].Recover(1, r[0].head(t), func() {})
@@ -344,7 +254,7 @@ func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T
 		"the same terms":           {15, theirs, 0},
 	} {
 		shared := emptyBucket()
-		r := replicasWithAHead(t, shared, shared)
+		r := replicasOn(t, shared, shared)
 		sealValue(t, r, longAgo, 1)
 		appendNamed(r[1].Shard, "red", longAgo, "only here")
 		sealValue(t, r[:1], longAgo+1, 1)
@@ -361,7 +271,7 @@ func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T
 
 // The bucket loses the head twice, and then carries out the write that made the first.
 func TestALateHeadOfAnEarlierLineCostsAHealthyPartitionNoPoint(t *testing.T) {
-	r := replicasWithAHead(t, emptyBucket())
+	r := replicasOn(t, emptyBucket())
 	sealValue(t, r, longAgo, 1)
 	late := r[0].head(t)
 	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))

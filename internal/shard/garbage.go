@@ -16,10 +16,8 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	ctx, end := sh.beginCompaction(ctx)
 	defer end()
 	_, served := sh.lists()
-	if !served.InBucket {
+	if !served.HasHead() {
 		return nil, nil
-	} else if !served.HasHead() {
-		return sh.garbageV8(ctx, served)
 	}
 	loaded, err := sh.loadHead(ctx)
 	if err != nil {
@@ -47,14 +45,10 @@ func (sh *Shard) mendAll(ctx context.Context, served *history, objects []string)
 // presentBlocks returns names of the bucket's objects, with all that it has of the logged and the served list.
 func (sh *Shard) presentBlocks(ctx context.Context) ([]string, error) {
 	logged, served := sh.lists()
-	if !logged.HasHead() {
-		return sh.listBucket(ctx)
-	}
 	return sh.findInBucket(ctx, slices.Concat(logged.Blocks, served.Blocks))
 }
 
-// DeleteGarbage deletes one of the objects that Garbage has listed, unless a leader of version 8 has since gone back
-// to a list that names it.
+// DeleteGarbage deletes one of the objects that Garbage has listed, unless a list names it by now.
 func (sh *Shard) DeleteGarbage(ctx context.Context, name string) error {
 	if logged, served := sh.lists(); logged.Names(name) || served.Names(name) {
 		return nil

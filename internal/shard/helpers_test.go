@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -78,7 +79,6 @@ func snapshotNow(t testing.TB, sh *Shard) (state []byte, names []string) {
 }
 
 func openShard(t testing.TB, s *Store, p model.Partition, dir vfs.FS, state []byte) *Shard {
-	standInForV8(s)
 	sh, err := s.Open(p, dir, state)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)
@@ -126,10 +126,17 @@ func compactNow(t testing.TB, sh *Shard, now int64) {
 func settleBlocks(t testing.TB, sh *Shard, now int64) {
 	for progress := true; progress; {
 		var err error
-		progress, err = sh.compactAtVersion(t.Context(), now, func(_ context.Context, list []byte) error {
+		progress, err = sh.Compact(t.Context(), now, func(_ context.Context, list []byte) error {
 			sh.Publish(decodeList(t, list))
 			return nil
 		})
 		assert.NoError(t, err)
+	}
+}
+
+// writeOldBlocksIf has a store write blocks in the layout of cluster version 8, whenever a function says so.
+func writeOldBlocksIf(s *Store, isOld func() bool) {
+	s.newBlock = func(out *blockstore.Writer, retention time.Duration, serial uint64, downsampled, _ bool) *block.Writer {
+		return block.NewWriter(out, retention, serial, downsampled, !isOld())
 	}
 }

@@ -116,6 +116,12 @@ func (sh *Shard) AdoptionDue() bool {
 
 // spareCopies returns the blocks that the replica has on its disk, and could read from the bucket.
 func (sh *Shard) spareCopies(h *history) (spare []*blockstore.Block) {
+	sh.mu.RLock()
+	captured := sh.captured
+	sh.mu.RUnlock()
+	if len(captured.blocks) > 0 && !captured.InBucket {
+		return nil // A snapshot from before the move to the bucket is being written, and needs every file.
+	}
 	for _, b := range h.blocks {
 		if !sh.mustKeep(h.List, b.Meta) && b.bytes.IsLocal() {
 			spare = append(spare, b.bytes)
@@ -200,17 +206,10 @@ func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error 
 	unseen := slices.DeleteFunc(slices.Clone(h.blocks), func(b *sealedBlock) bool {
 		return confirmed[b.Name] || sh.rescued.excuses(h.List, b.Name)
 	})
-	if !h.InBucket || len(unseen) == 0 {
+	if !h.InBucket {
 		return nil
 	}
-	if !h.HasHead() {
-		return sh.confirmUploadsV8(ctx, unseen)
-	}
-	return lookInBucket(ctx, unseen)
-}
-
-func lookInBucket(ctx context.Context, blocks []*sealedBlock) error {
-	for _, b := range blocks {
+	for _, b := range unseen {
 		if err := b.bytes.ConfirmUpload(ctx); err != nil {
 			return err
 		}

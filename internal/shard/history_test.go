@@ -20,7 +20,6 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -42,7 +41,6 @@ type world struct {
 	expired   map[string]int64 // by tenant, the latest retention cutoff that it has had
 	reached   map[string]int
 	mono      atomic.Int64
-	version   release.Version
 }
 
 type member struct {
@@ -107,11 +105,11 @@ func (m *member) start() {
 	removeAllBut(m.t, m.dir(), m.snapshot.files)
 	m.store = New(Config{
 		Clock: m.world, Blocks: blocks, BlockDuration: simulatedBlockDuration,
-		ClusterVersion: func() release.Version { return m.version }, Leadership: m,
-		Retention: func(tenant string) time.Duration { return m.retention[tenant] },
-		Damaged:   func(_ model.Partition, err error) { m.t.Error(err) },
+		Leadership: m,
+		Retention:  func(tenant string) time.Duration { return m.retention[tenant] },
+		Damaged:    func(_ model.Partition, err error) { m.t.Error(err) },
 	})
-	standInForV8(m.store)
+	writeOldBlocksIf(m.store, func() bool { return m.rng.IntN(2) == 0 })
 	m.shard, err = m.store.Open(0, m.dir(), m.snapshot.state)
 	require.NoError(m.t, err)
 	m.applied = m.snapshot.applied
@@ -165,7 +163,7 @@ func (m *member) compact(faults bool) (progress bool, err error) {
 	// A head turns a stale leader away before it has proposed anything.
 	isStale := m.shard.logged.Version < m.replicas[0].logged.Version
 	m.note("refused a stale leader", isStale && m.shard.HasHead() && m.shard.SealDue())
-	return m.shard.compactAtVersion(m.t.Context(), m.now, m.propose(faults))
+	return m.shard.Compact(m.t.Context(), m.now, m.propose(faults))
 }
 
 // propose returns the member's way to the log. With faults, a proposal may be lost, or committed without the member hearing of it.
@@ -376,7 +374,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	t.Cleanup(s.close)
 	w := &world{
 		simulation: s, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}, useBucket: seed%3 == 0,
-		retention: map[string]time.Duration{}, expired: map[string]int64{}, reached: map[string]int{}, version: versionFor(t)(),
+		retention: map[string]time.Duration{}, expired: map[string]int64{}, reached: map[string]int{},
 	}
 	for _, tenant := range simulatedTenants {
 		w.expired[tenant] = math.MinInt64

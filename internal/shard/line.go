@@ -25,6 +25,13 @@ func (c *commit) beginLine() error {
 	if err != nil {
 		return err
 	}
+	if isOfV8(c.base) {
+		later, err := c.laterListV8(c.ctx, c.base)
+		if err != nil {
+			return err
+		}
+		objects = append(objects, later...)
+	}
 	// Without a head, only the listing can show that the log has gone back. So the log is asked after that too.
 	if _, err := c.confirm(); err != nil {
 		return err
@@ -35,7 +42,7 @@ func (c *commit) beginLine() error {
 		return err
 	}
 	next := c.base.BeginLine(objects)
-	fromV8 := !wentBack && c.base.InBucket && !c.base.HasHead()
+	fromV8 := !wentBack && isOfV8(c.base)
 	if fromV8 {
 		next.ID, next.Predecessors = c.base.ID, c.base.Predecessors
 	} else if wentBack {
@@ -50,8 +57,7 @@ func (c *commit) beginLine() error {
 		return errListChanged
 	}
 	if fromV8 {
-		// These tell a disk from before the upgrade, in either release, that its log has gone back.
-		if err := c.writeMilestones(c.ctx, next, true); err != nil {
+		if err := c.writeMilestonesV8(c.ctx, next); err != nil {
 			return err
 		}
 	}

@@ -28,7 +28,7 @@ func testSealingAroundDamage(t *testing.T, sh *Shard) {
 		sh.Append("b", Origin{At: now}, []model.Series{point("b", now, 1, "__name__", "m")})
 		sh.Cut(uint64(period + 1))
 		for progress := true; progress; {
-			progress, err = sh.compactAtVersion(t.Context(), now, publishing(t, sh))
+			progress, err = sh.Compact(t.Context(), now, publishing(t, sh))
 		}
 		snapshotNow(t, sh)
 	}
@@ -61,7 +61,7 @@ func testSealingAroundDamage(t *testing.T, sh *Shard) {
 func TestNoLossIsRecordedWhileAnotherReplicaMayHaveThePoints(t *testing.T) {
 	sh := withADamagedPage(t, chunkFiles, false, "a")
 	sh.Cut(1)
-	_, err := sh.compactAtVersion(t.Context(), start, publishing(t, sh))
+	_, err := sh.Compact(t.Context(), start, publishing(t, sh))
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Zero(t, sh.served.Sealed)
 }

@@ -82,7 +82,7 @@ var (
 func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) error {
 	ctx, end := sh.beginCompaction(ctx)
 	defer end()
-	if logged, _ := sh.lists(); logged.HasHead() && logged.Names(name) {
+	if logged, _ := sh.lists(); logged.InBucket && logged.Names(name) {
 		// The operator's word also says that this is the right bucket, if it has lost everything.
 		commit := &commit{Shard: sh, ctx: ctx, propose: propose, base: logged, anyBucket: true}
 		if err := commit.do(commit.mayWrite); err != nil {

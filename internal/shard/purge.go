@@ -45,9 +45,6 @@ func (c *compaction) purge() (proposed bool, _ error) {
 	if err := errors.Join(failures...); err != nil && !marked {
 		return false, err
 	}
-	if !marked && c.awaitsSalvage() {
-		return false, errAwaitsSalvage
-	}
 	return true, c.replace(nil, nil)
 }
 
@@ -93,9 +90,6 @@ func (c *compaction) replace(inputs []*block.Meta, built *history) error {
 		c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
 	}
 	through := purgedThrough(c.next.Blocks)
-	if len(c.tombstones) > 0 && c.tombstones[0].period <= through && c.awaitsSalvage() {
-		return c.publish(built)
-	}
 	for _, stone := range c.tombstones {
 		if stone.period <= through {
 			c.next.Purged = stone.period

@@ -10,7 +10,7 @@ import (
 
 func TestALogWithoutABlockGoesOnFromTheHead(t *testing.T) {
 	shared := emptyBucket()
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	for _, each := range r {
 		each.Append("a", Origin{At: start}, []model.Series{point("a", longAgo, 1, "__name__", "m")})
 	}
@@ -23,7 +23,7 @@ func TestALogWithoutABlockGoesOnFromTheHead(t *testing.T) {
 
 func TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms(t *testing.T) {
 	shared, terms := emptyBucket(), []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
-	r := replicasWithAHead(t, shared, shared)
+	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	appendNamed(r[1].Shard, "red", longAgo, "only here")
 	sealValue(t, r[:1], longAgo+1, 1)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
@@ -69,7 +70,7 @@ func (c *compaction) rescue(logged *block.List) error {
 		}
 		c.next.Blocks = block.Insert(c.next.Blocks, at, built)
 	}
-	if isWhole := added.Sealed > 0; isWhole && logged.HasHead() {
+	if isWhole := added.Sealed > 0; isWhole {
 		isRebuilt := func(m *block.Meta) bool { return slices.Contains(unseen, m) }
 		c.next.Blocks = slices.DeleteFunc(slices.Clone(c.next.Blocks), isRebuilt)
 	}
@@ -197,4 +198,21 @@ func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ erro
 		}
 	}
 	return rescued, nil
+}
+
+type timeSpan struct{ minT, maxT int64 }
+
+// spansOf returns, by tenant's number, the time that some blocks cover.
+func spansOf(blocks []*block.Meta) map[uint32]timeSpan {
+	spans := map[uint32]timeSpan{}
+	for _, m := range blocks {
+		for _, share := range m.Tenants {
+			span, seen := spans[share.Tenant]
+			if !seen {
+				span = timeSpan{math.MaxInt64, math.MinInt64}
+			}
+			spans[share.Tenant] = timeSpan{min(span.minT, m.MinT), max(span.maxT, m.MaxT)}
+		}
+	}
+	return spans
 }

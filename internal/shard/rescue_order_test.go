@@ -186,6 +186,7 @@ func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucke
 		gone := story(r, r[older], r[3-older])
 		mergeAt(t, r, 0, 1, 2)
 		forgetPeriods(r...)
+		require.NoError(t, r[0].SaveHead(t.Context(), publishTo(t, r)))
 		giveUp(t, loseFirstBlock(t, r[0], gone...), r...)
 		first, err := query(t, r[0].store, everything("a"))
 		require.NoError(t, err)

@@ -10,11 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
-	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // missALostBlock has the second of two replicas miss a merge, whose inputs are then deleted, and a later block, which the bucket then loses.
@@ -79,18 +77,16 @@ func TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 4, r[1].served.Sealed)
-	_, err := query(t, r[1].store, everything("a"))
-	require.ErrorIs(t, err, blockstore.ErrUnavailable, "nothing shows that the lost block had no other points")
-	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
+	require.False(t, r[1].served.Names(lost))
+	require.Equal(t, 4, r[1].points(t))
 }
 
 func TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted(t *testing.T) {
 	r, _ := missALostBlock(t)
-	_, err := r[1].compactAtVersion(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	_, err := r[1].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
 	require.Error(t, err)
-	_, err = lead(t, r...)
-	require.NoError(t, err)
 	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
+	leadToTheEnd(t, 4, r...)
 }
 
 func TestGivingUpABlockLosesNoPointThatAFollowerStillHas(t *testing.T) {
@@ -108,13 +104,14 @@ func TestALeaderThatNeverSawARecentLostBlockSealsAndSavesItsPoints(t *testing.T)
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 4, r[1].served.Sealed)
-	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
+	require.False(t, r[1].served.Names(lost))
+	leadToTheEnd(t, 4, r[1], r[0])
 }
 
 // The list that was saved in the bucket shows that it is the right one.
 func TestALeaderThatNeverSawThePartitionsOnlyBlockSavesItsPoints(t *testing.T) {
 	r, lost := missALostBlock(t)
-	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	require.NoError(t, r[0].SaveHead(t.Context(), publishTo(t, r)))
 	merged := r[0].served.Blocks[0].Name
 	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), merged))
 	_, err := lead(t, r[1], r[0])
@@ -135,7 +132,10 @@ func TestARescuedPointStandsAgainstALaterOneWithItsTimestamp(t *testing.T) {
 			_, _ = lead(t, r[i], r[1-i]) // A merge with the lost block fails.
 		}
 		require.EqualValues(t, 5, r[leader].served.Sealed)
-		giveUp(t, lost, r[leader], r[1-leader])
+		if leader == 0 { // The other has replaced the block as it came to lead.
+			giveUp(t, lost, r...)
+		}
+		require.NoError(t, r[0].Adopt(t.Context()))
 		got, err := query(t, r[0].store, everything("a"))
 		require.NoError(t, err)
 		require.Equal(t, got[`{__name__="m"}`][longAgo], got[`{__name__="m"}`][at], "replica %d leads", leader)
@@ -178,7 +178,7 @@ func (w *world) loseNewBlocks() {
 	leader.catchUp()
 	_, err := leader.compact(false)
 	require.NoError(w.t, err)
-	require.NoError(w.t, leader.shard.SaveList(ctx, nil))
+	require.NoError(w.t, leader.shard.SaveHead(ctx, leader.propose(false)))
 	for _, b := range leader.shard.served.blocks {
 		if !before.Names(b.Name) {
 			w.note("lost a block", true)
@@ -264,8 +264,8 @@ func TestALeaderCopiesAPointOnceHoweverManyLostBlocksHadIt(t *testing.T) {
 	require.NoError(t, publishTo(t, r)(t.Context(), twice.Encode()))
 	_, err := lead(t, r[1], r[0])
 	require.NoError(t, err)
-	require.True(t, r[1].served.Names(lost))
-	require.Len(t, r[1].served.Blocks, len(twice.Blocks)+1)
+	require.False(t, r[1].served.Names(lost))
+	require.Len(t, r[1].served.Blocks, len(twice.Blocks)-1)
 }
 
 // The damaged block stays in the bucket after it has been given up, since nothing older than a missing block is deleted.
@@ -290,46 +290,13 @@ func TestADamagedBlockThatWasGivenUpStopsNoRescue(t *testing.T) {
 			// With one of its own blocks gone, it cannot go back.
 			gone := r[0].served.Blocks[0].Name
 			require.NoError(t, r[0].blocks.DeleteObject(t.Context(), gone))
-			require.NoError(t, r[0].SaveList(t.Context(), nil))
+			require.NoError(t, r[0].SaveHead(t.Context(), publishTo(t, r)))
 			require.NoError(t, r[0].GiveUp(t.Context(), gone, publishTo(t, r)))
 			_, err := lead(t, r[1], r[0])
 			require.NoError(t, err)
 		}
 		require.Equal(t, []int{2 - leader, 2 - leader}, giveUp(t, lost.Name, r[leader], r[1-leader]))
 	}
-}
-
-// The first replica seals into a copy of the bucket. The second has missed a merge, and so cannot go back when it comes to lead.
-func TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint(t *testing.T) {
-	disk := vfstest.NewMemory()
-	shared := bucket.InFolder(disk)
-	its := &buckettest.Faulty{Bucket: shared}
-	r := replicasOn(t, its, shared)
-	for i := range int64(2) {
-		endPeriod(uint64(i+1), longAgo+i, r...)
-		_, err := lead(t, r...)
-		require.NoError(t, err)
-	}
-	require.NoError(t, r[1].Adopt(t.Context()))
-	_, err := lead(t, r...)
-	require.NoError(t, err)
-	for _, m := range r[1].served.Blocks {
-		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), m.Name))
-	}
-
-	its.Replace(bucket.InFolder(disk.Crash(nil)))
-	endPeriod(3, longAgo+30*24*hour, r...)
-	_, err = lead(t, r...)
-	require.ErrorContains(t, err, "too few other replicas have seen")
-	inTheCopy := r[0].adopting.blocks[1]
-	its.Replace(shared)
-	inTheCopy.bytes.DropLocal() // It would not outlast the restart that corrects the flag.
-
-	_, err = lead(t, r[1], r[0])
-	require.NoError(t, err)
-	_, err = query(t, r[1].store, everything("a"))
-	require.ErrorIs(t, err, blockstore.ErrUnavailable)
-	require.Equal(t, []int{3, 3}, giveUp(t, inTheCopy.Name, r[1], r[0]))
 }
 
 // The first follower has given up its files for a block with the first value, which was then merged into the lost one.

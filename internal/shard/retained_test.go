@@ -31,7 +31,7 @@ func (r bucketUser) spareBytes() (size int64) {
 
 func TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
 	copied, original := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasWithAHead(t, copied, copied, original)
+	r := replicasOn(t, copied, copied, original)
 	original.Set(buckettest.Fault{Down: true})
 	sealValue(t, r, longAgo, 1)
 	original.Set(buckettest.Fault{})
@@ -45,7 +45,7 @@ func TestWhatEveryReplicaSealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T)
 		return
 	}
 	mounted := &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasWithAHead(t, mounted, mounted, mounted)
+	r := replicasOn(t, mounted, mounted, mounted)
 	sealValue(t, r, longAgo, 1)
 	mounted.Replace(emptyBucket())
 	_, err := query(t, r[0].store, everything("a"))
@@ -58,7 +58,7 @@ func TestEachDiskOfAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			copied, original := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
-			r := replicasWithAHead(t, copied, copied, original)
+			r := replicasOn(t, copied, copied, original)
 			const points = 8
 			for i := range int64(points) {
 				original.Set([]buckettest.Fault{{Down: true}, {Delay: time.Hour}}[random.IntN(2)])
@@ -78,7 +78,6 @@ func TestEachDiskOfAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
 					state, _ := snapshotNow(t, each.Shard)
 					each.Close()
 					each.Shard = each.reopen(each.disk, state)
-					finalize(*each)
 				}
 			}
 			original.Set(buckettest.Fault{})
@@ -94,7 +93,7 @@ func TestCopiesForASilentReplicaGiveWayAsTheDiskFillsAndGoOnceItAnswers(t *testi
 	bubble.Test(t, func(t *testing.T) {
 		shared := emptyBucket()
 		its := &buckettest.Faulty{Bucket: shared}
-		r := replicasWithAHead(t, shared, shared, its)
+		r := replicasOn(t, shared, shared, its)
 		its.Set(buckettest.Fault{Down: true})
 		for i := range int64(4) {
 			sealValue(t, r, longAgo+i*30*24*hour, 1)

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -62,18 +61,14 @@ func (w *world) scrape() {
 }
 
 // The series of the other histories seldom agree in their times, so they share nothing in a head or in a block. Here they do,
-// among late points, churn, deletions, crashes and sealing. A cluster without a bucket is also upgraded on the way, so that
-// blocks of both releases are merged.
+// among late points, churn, deletions, crashes and sealing. Blocks of both layouts are merged.
 func TestScrapesSurviveAnyHistory(t *testing.T) {
 	for seed := range uint64(*scrapeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			const steps = 600
 			w := newWorld(t, 4*seed)
-			for i := range steps {
-				if w.useBucket || i == steps/3 {
-					w.version = release.V9
-				}
+			for range steps {
 				w.step()
 				if n := w.rng.IntN(60); n == 0 {
 					w.delete()

@@ -119,3 +119,11 @@ func TestABlockThatCameWithASnapshotIsKeptUntilItIsSeenInTheBucket(t *testing.T)
 		require.Len(t, got, 1)
 	}
 }
+
+func sealPoint(t *testing.T, sh *Shard, at int64) {
+	sh.Append("red", Origin{At: at}, []model.Series{point("red", at, 1, "__name__", "up")})
+	period, _ := sh.CutDue(at)
+	sh.Cut(period)
+	compactNow(t, sh, at)
+	saveAndCollect(t, bucketUser{Shard: sh})
+}

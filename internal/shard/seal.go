@@ -35,8 +35,6 @@ type compaction struct {
 	checked bool
 	// within, if set, confines what is built to some tenants, by number, and to a time for each.
 	within map[uint32]timeSpan
-	// namedFor, if set, is the list whose ID and version new blocks carry in their names, in place of next's.
-	namedFor *block.List
 }
 
 // SealDue reports whether a period has ended that the log has no blocks for.
@@ -69,8 +67,8 @@ func (sh *Shard) compactOnce(ctx context.Context, now int64, propose Proposer) (
 	switch {
 	case sh.lifetime.Err() != nil:
 		return false, notOpen(sh.partition)
-	case !logged.HasHead() && logged.InBucket:
-		return c.compactV8(logged, err)
+	case isOfV8(logged):
+		err = c.convertV8()
 	case logged.Version == c.served.Version:
 		progress, err = c.step()
 		return progress && err == nil, sh.reportDamage(err)
@@ -145,10 +143,6 @@ func (c *compaction) merges(blocks []*block.Meta) [][]*block.Meta {
 
 // step does the most urgent thing that is to be done. It reports false if there is nothing.
 func (c *compaction) step() (bool, error) {
-	published, v8Err := c.stepV8()
-	if published {
-		return true, v8Err
-	}
 	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
 		c.next.Blocks = left
 		return true, c.publish(nil)
@@ -162,7 +156,7 @@ func (c *compaction) step() (bool, error) {
 	}
 	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
-	failures := []error{v8Err}
+	var failures []error
 	for _, inputs := range c.merges(c.next.Blocks) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
@@ -252,22 +246,16 @@ func (c *compaction) checkHead() error {
 
 // checkBucket saves building a block that could not be published.
 func (c *compaction) checkBucket() error {
-	switch {
-	case !c.next.InBucket || c.checked:
+	if !c.next.InBucket || c.checked {
 		return nil
-	case !c.next.HasHead():
-		return c.checkBucketV8()
 	}
 	return c.checkHead()
 }
 
 // publish makes the new blocks safe, if there are any, and then has c.next committed.
 func (c *compaction) publish(built *history) error {
-	switch {
-	case !c.next.InBucket:
+	if !c.next.InBucket {
 		return c.proposeAndAdopt(c.proposeNext)
-	case !c.next.HasHead():
-		return c.publishV8(built)
 	}
 	if err := c.upload(built); err != nil {
 		return err

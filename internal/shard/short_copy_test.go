@@ -13,7 +13,7 @@ import (
 
 // A replica whose log has been trimmed is opened only if its snapshot can be prepared.
 func TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket(t *testing.T) {
-	r := replicasWithAHead(t, emptyBucket())
+	r := replicasOn(t, emptyBucket())
 	sealValue(t, r, start, 1)
 	state, names := snapshotNow(t, r[0].Shard)
 	folder, manifest := logsnapshot.Folder{FS: vfstest.NewMemory(), Path: "0"}, logsnapshot.Manifest{State: state}
@@ -31,7 +31,7 @@ func TestASnapshotOpensWithAShortCopyOfABlockThatIsInTheBucket(t *testing.T) {
 }
 
 func TestAShardDoesWithoutAShortCopyOnlyIfTheBucketHasTheBlock(t *testing.T) {
-	r := replicasWithAHead(t, emptyBucket())
+	r := replicasOn(t, emptyBucket())
 	sealValue(t, r, start, 1)
 	state, _ := snapshotNow(t, r[0].Shard)
 	r[0].served.InBucket = false

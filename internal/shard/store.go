@@ -55,7 +55,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/slab"
@@ -91,9 +90,6 @@ type Config struct {
 	MayExpire func(ctx context.Context, tenant string, retention time.Duration) bool
 	// Leadership is needed if the shards have logs and a bucket.
 	Leadership Leadership
-	// ConfirmBucket, for lists without a head, fails unless this node's bucket is known to be that of the
-	// partition's other replicas too.
-	ConfirmBucket func(context.Context, model.Partition) error
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
 	// NoteGivenUp, if set, must succeed before a lost block is given up. It has the answers marked that would need the block.
@@ -103,8 +99,6 @@ type Config struct {
 	MayRecordLoss func(model.Partition) bool
 	// MayLackBlocks lets a shard be opened without some of its blocks, for SkipRemoteBlocks.
 	MayLackBlocks bool
-	// ClusterVersion is the newest that this build supports by default.
-	ClusterVersion func() release.Version
 	// Blocks is needed to build or read blocks.
 	Blocks *blockstore.Store
 	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.
@@ -155,17 +149,11 @@ func New(cfg Config) *Store {
 	if cfg.Leadership == nil {
 		cfg.Leadership = soleLeadership{}
 	}
-	if cfg.ConfirmBucket == nil {
-		cfg.ConfirmBucket = func(context.Context, model.Partition) error { return nil }
-	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(model.Partition, error) {}
 	}
 	if cfg.MayRecordLoss == nil {
 		cfg.MayRecordLoss = func(model.Partition) bool { return false }
-	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	if cfg.BlockDuration == 0 {
 		cfg.BlockDuration = block.DefaultDuration

@@ -28,7 +28,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -54,13 +53,11 @@ const (
 type Config struct {
 	Replicas *partition.Set
 	// Claim is nil without a bucket.
-	Claim *blockstore.Claim
-	// Generations returns the argument for Shard.SaveList, once the partition's replica here is fit for it.
-	Generations func(context.Context, model.Partition) (map[string]uint64, error)
-	Guard       *crashguard.Guard
-	Clock       clock.Clock
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	Claim   *blockstore.Claim
+	Guard   *crashguard.Guard
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Compactor runs at most one job at a time for each replica.
@@ -247,11 +244,7 @@ func (c *Compactor) compact(ctx context.Context, r *replica) error {
 // save keeps the bucket's copy of the list up to date, so that the cluster can be restored from the bucket.
 func (c *Compactor) save(ctx context.Context, r *replica) error {
 	version := r.Shard().ServedVersion()
-	generations, err := c.cfg.Generations(ctx, r.ID())
-	if err != nil {
-		return err
-	}
-	if err := r.SaveList(ctx, generations); err != nil {
+	if err := r.SaveHead(ctx); err != nil {
 		return err
 	}
 	r.saved = version

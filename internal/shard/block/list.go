@@ -151,16 +151,6 @@ func LatestLists(objects []string) []string {
 	return names
 }
 
-// LatestSuccessor returns the name of the latest saved list with l's ID among the bucket's objects, if that is later than l.
-func (l *List) LatestSuccessor(objects []string) (name string, found bool) {
-	for _, name := range LatestLists(objects) {
-		if id, version, _ := parseName(name); id == l.ID && version > l.Version {
-			return name, true
-		}
-	}
-	return "", false
-}
-
 // IsOvertaken reports whether the bucket's objects show that some log has already accepted a list with l's ID and version.
 func (l *List) IsOvertaken(objects []string) bool {
 	return slices.ContainsFunc(objects, func(name string) bool {

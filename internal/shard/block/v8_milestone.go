@@ -42,9 +42,6 @@ func (l *List) Milestones() []string {
 	return names
 }
 
-// FirstMilestone is the one that every version has. It shows that the lists of l's ID are saved with milestones.
-func (l *List) FirstMilestone() string { return milestoneName(l.ID, 1) }
-
 // FollowMilestones returns the names of the last milestone after a saved list, and of the list that was saved with that.
 // They are empty if there is none. The function that it is given reports whether the bucket has an object.
 func FollowMilestones(savedList string, has func(name string) (bool, error)) (milestone, list string, err error) {

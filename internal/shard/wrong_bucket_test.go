@@ -29,7 +29,6 @@ type bucketUser struct {
 	disk *vfstest.Memory
 	// reopen opens the replica from another's disk and snapshot.
 	reopen func(disk *vfstest.Memory, state []byte) *Shard
-	filter *milestoneFilter
 }
 
 // replicasOn returns a replica for each bucket, whose node has written its claim there.
@@ -39,26 +38,25 @@ func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
 		ids = append(ids, network.Self())
 		disk := vfstest.NewMemory()
 		require.NoError(t, disk.MkdirAll("replica"))
-		filter := &milestoneFilter{Bucket: buckets[i]}
 		blocks, err := blockstore.New(blockstore.Config{
-			FS: vfs.Sub(disk, "cache"), Bucket: filter, Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
+			FS: vfs.Sub(disk, "cache"), Bucket: buckets[i], Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
 		})
 		require.NoError(t, err)
 		t.Cleanup(blocks.Close)
 		_, err = blocks.NewClaim(network.Self(), "here").Renew(t.Context())
 		require.NoError(t, err)
-		cfg := Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared, ClusterVersion: versionFor(t)}
+		cfg := Config{Blocks: blocks, Leadership: &lossCounter{}}
 		open := func(disk *vfstest.Memory, state []byte) *Shard {
 			return openShard(t, New(cfg), 0, vfs.Sub(disk, "replica"), state)
 		}
-		all = append(all, bucketUser{open(disk, nil), disk, open, filter})
+		all = append(all, bucketUser{open(disk, nil), disk, open})
 	}
 	return all
 }
 
 // lead has the first of some replicas take one step, and all of them apply the list that it proposes.
 func lead(t *testing.T, replicas ...bucketUser) (progress bool, _ error) {
-	return replicas[0].compactAtVersion(t.Context(), start, publishTo(t, replicas))
+	return replicas[0].Compact(t.Context(), start, publishTo(t, replicas))
 }
 
 func publishTo(t *testing.T, replicas []bucketUser) Proposer {
@@ -79,77 +77,6 @@ func endPeriod(period uint64, at int64, replicas ...bucketUser) {
 
 func emptyBucket() bucket.Bucket { return bucket.InFolder(vfstest.NewMemory()) }
 
-// goBack has the bucket lose a block that the second of two replicas has not seen. That one comes to lead, and goes back to its own list.
-func goBack(t *testing.T) (first, second bucketUser) {
-	shared := emptyBucket()
-	r := replicasOn(t, shared, shared)
-	first, second = r[0], r[1]
-	endPeriod(1, start, r...)
-	_, err := lead(t, first, second)
-	require.NoError(t, err)
-	require.NoError(t, second.Adopt(t.Context()))
-	endPeriod(2, start+1, r...)
-	_, err = lead(t, first, second)
-	require.NoError(t, err)
-	lost := first.served.blocks[1]
-	require.NoError(t, first.blocks.DeleteObject(t.Context(), lost.Name))
-	_, err = lead(t, second, first)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, first.logged.Sealed)
-	return first, second
-}
-
-func TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted(t *testing.T) {
-	_, leader := goBack(t)
-	earlier := leader.served.Blocks[0].Name
-	leader.DeleteTenant("a")
-	leader.Cut(4)
-	settleBlocks(t, leader.Shard, start)
-	require.Empty(t, leader.served.Blocks)
-	garbage, err := leader.Garbage(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, garbage, earlier, "the bucket still has the deleted points")
-}
-
-// Until then the other replica cannot adopt the leader's list, and has dropped its files for those blocks.
-func TestNothingFromBeforeALeaderWentBackIsGarbageUntilItHasSealedAsFar(t *testing.T) {
-	first, leader := goBack(t)
-	require.NoError(t, first.SaveList(t.Context(), nil))
-	garbage, err := leader.Garbage(t.Context())
-	require.NoError(t, err)
-	require.Empty(t, garbage)
-
-	_, err = lead(t, leader, first)
-	require.NoError(t, err)
-	garbage, err = leader.Garbage(t.Context())
-	require.NoError(t, err)
-	require.Equal(t, []string{first.served.ObjectName()}, garbage, "a restore would read the earlier list, which has no later deletion")
-}
-
-// A leader that was paused, or a request that was delayed, brings a block when all others of its ID have been deleted.
-func TestABlockThatIsUploadedLateUnderAnEarlierIDIsGarbage(t *testing.T) {
-	first, leader := goBack(t)
-	leader.DeleteTenant("a")
-	leader.Cut(4)
-	settleBlocks(t, leader.Shard, start)
-	require.Len(t, leader.served.Predecessors, 1)
-	garbage, err := leader.Garbage(t.Context())
-	require.NoError(t, err)
-	for _, name := range garbage {
-		require.NoError(t, leader.DeleteGarbage(t.Context(), name))
-	}
-	endPeriod(leader.period.number, start+2, leader)
-	settleBlocks(t, leader.Shard, start)
-
-	stale := *first.served.List
-	stale.Version++
-	late := stale.NewName()
-	require.NoError(t, first.blocks.WriteRecord(t.Context(), late, nil))
-	garbage, err = leader.Garbage(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, garbage, late)
-}
-
 func TestAListForgetsAnOldPredecessorThatHasLeftTheBucket(t *testing.T) {
 	var list block.List
 	for id := range uint64(block.RememberedPredecessors + 2) {
@@ -158,63 +85,7 @@ func TestAListForgetsAnOldPredecessorThatHasLeftTheBucket(t *testing.T) {
 	require.Equal(t, list.Predecessors[1:], list.UncollectedPredecessors([]string{(&block.List{ID: 1}).NewName()}))
 }
 
-// The leader's log is an old copy, and the original has saved a later list, which may name any of the earlier blocks.
-func TestNothingIsCollectedOfAnIDThatAnotherLogHasGoneOnWith(t *testing.T) {
-	first, leader := goBack(t)
-	later := *first.served.List
-	later.Version++
-	require.NoError(t, first.blocks.WriteRecord(t.Context(), later.ObjectName(), nil))
-	leader.DeleteTenant("a")
-	leader.Cut(4)
-	settleBlocks(t, leader.Shard, start)
-	garbage, err := leader.Garbage(t.Context())
-	require.NoError(t, err)
-	require.NotContains(t, garbage, first.served.Blocks[0].Name)
-}
-
-// Garbage is deleted a minute after it is listed, or whenever the replica that listed it leads again.
-func TestGarbageIsSparedIfALeaderHasGoneBackToAListThatNamesIt(t *testing.T) {
-	shared := emptyBucket()
-	r := replicasOn(t, shared, shared)
-	for period := range uint64(2) {
-		endPeriod(period+1, start+int64(period), r...)
-		_, err := lead(t, r...)
-		require.NoError(t, err)
-	}
-	require.NoError(t, r[1].Adopt(t.Context()))
-	_, err := r[0].compactAtVersion(t.Context(), start+100*24*hour, publishTo(t, r))
-	require.NoError(t, err)
-	garbage, err := r[0].Garbage(t.Context())
-	require.NoError(t, err)
-	require.Len(t, garbage, 2, "the inputs of the merge")
-	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), r[0].served.Blocks[0].Name))
-	_, err = lead(t, r[1], r[0])
-	require.NoError(t, err)
-
-	for _, name := range garbage {
-		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
-	}
-	objects, err := r[1].blocks.Objects(t.Context())
-	require.NoError(t, err)
-	require.Subset(t, objects, garbage, "the bucket has lost the blocks that the leader went back to")
-}
-
-// The leader that went back dies before it has sealed again.
-func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
-	first, _ := goBack(t)
-	var err error
-	endPeriod(3, start+2, first)
-	for range 10 {
-		_, err = lead(t, first)
-	}
-	require.NoError(t, err)
-	require.EqualValues(t, 3, first.served.Sealed, "the last period that is sealed")
-	got, err := query(t, first.store, everything("a"))
-	require.NoError(t, err)
-	require.Len(t, got[`{__name__="m"}`], 3)
-}
-
-// refillFromWrongNode lets the first replica seal a point of a day ago, and then refills the last from its snapshot.
+// refillFromWrongNode lets the first replica try to seal a point of a day ago, and then refills the last from its snapshot.
 func refillFromWrongNode(t *testing.T, r []bucketUser) {
 	sealADayAgo(t, r)
 	refillLast(t, r)
@@ -228,7 +99,6 @@ func sealADayAgo(t *testing.T, r []bucketUser) {
 	for range 3 {
 		_, _ = lead(t, r...)
 	}
-	require.NotEmpty(t, r[0].logged.Blocks)
 }
 
 func refillLast(t *testing.T, r []bucketUser) {
@@ -270,7 +140,9 @@ func TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther(t *testing.
 }
 
 func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
-	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
+	r := replicasWithACopy(t, 3, 2)
+	refillFromWrongNode(t, r)
+	require.NotEmpty(t, r[0].logged.Blocks)
 }
 
 // It may as well be the one replica that has the wrong bucket.
@@ -301,61 +173,12 @@ func TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards(t 
 func TestNothingIsUploadedUnderAnIDThatTheLogHasNotAccepted(t *testing.T) {
 	r := replicasOn(t, emptyBucket())
 	endPeriod(1, start, r...)
-	_, err := r[0].compactAtVersion(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	_, err := r[0].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
 	require.Error(t, err)
 	settleBlocks(t, r[0].Shard, start)
 	objects, err := r[0].blocks.Objects(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []string{r[0].served.Blocks[0].Name}, objects)
-}
-
-// One leader goes back. The next has sealed further, but has missed a merge, and so copies its points out of the merged block.
-func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAreDeleted(t *testing.T) {
-	shared := emptyBucket()
-	r := replicasOn(t, shared, shared, shared)
-	step := func(leader int) {
-		_, err := r[leader].compactAtVersion(t.Context(), start, publishTo(t, r))
-		require.NoError(t, err)
-	}
-	for period, at := range []int64{longAgo, longAgo + 1, longAgo + 30*24*hour} {
-		for _, each := range r {
-			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 1, "__name__", "m")})
-			each.Cut(uint64(period + 1))
-		}
-		step(0)
-		if period == 1 {
-			require.NoError(t, r[1].Adopt(t.Context()))
-			step(0)
-		}
-	}
-	merged, lost := r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name
-	require.NoError(t, r[0].SaveList(t.Context(), nil))
-	for _, name := range []string{r[1].served.Blocks[0].Name, r[1].served.Blocks[1].Name, lost} {
-		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), name))
-	}
-	step(2)
-	// The log does not accept its first attempt.
-	_, err := r[1].compactAtVersion(t.Context(), start, func(ctx context.Context, list []byte) error {
-		if decodeList(t, list).Version > r[1].logged.Version {
-			return errors.New("not the leader")
-		}
-		return publishTo(t, r)(ctx, list)
-	})
-	require.ErrorContains(t, err, "not the leader")
-	step(1)
-	got, err := query(t, r[1].store, everything("a"))
-	require.NoError(t, err)
-	require.Len(t, got[`{__name__="m"}`], 3)
-
-	r[1].DeleteTenant("a")
-	r[1].Cut(r[1].period.number)
-	settleBlocks(t, r[1].Shard, start)
-	garbage, err := r[1].Garbage(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, garbage, merged, "the bucket still has the deleted points")
-	objects, err := r[1].blocks.Objects(t.Context())
-	require.NoError(t, err)
-	require.Subset(t, append(garbage, block.LatestListPointer), objects, "the bucket still has copies of the deleted points")
+	require.Equal(t, []string{r[0].served.Blocks[0].Name, blockstore.HeadName}, objects)
 }
 
 func TestAReplicaThatDoesNotAnswerKeepsNoCopyOnAFullDisk(t *testing.T) {
@@ -403,7 +226,7 @@ func TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock(t *testing.T) 
 	r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
 	state, _ := snapshotNow(t, r[0].Shard)
 	var lists [][]byte
-	_, err := r[0].compactAtVersion(t.Context(), start, func(ctx context.Context, list []byte) error {
+	_, err := r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
 		lists = append(lists, list)
 		return publishTo(t, r)(ctx, list)
 	})

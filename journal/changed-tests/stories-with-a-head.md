@@ -1,0 +1,16 @@
+# Stories of `shard` that ran only at version 8
+
+[That version's protocol is gone](../version-8-leaves-the-bucket.md), and with it the tests of its pointer, milestones, salvaging and going back. Every other story now runs with a head. These expected what only a list without one does:
+
+| Test | Change |
+|---|---|
+| `TestALeaderThatNeverSawALostBlock…`, `…ARecentLostBlock…`, `TestALeaderCopiesAPointOnce…`, `TestARescuedPointStandsAgainstALaterOne…` | A whole rescue replaces the lost block, so nothing is given up. They require the same points |
+| `TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted` | The head has that list, so the next leader logs it. The replica must keep its files until then, and have every point afterwards |
+| The three that refill a replica from a minority with another bucket | Such a minority seals nothing, so only the story of a majority requires a block |
+| `TestABlockThatWasSealedIntoACopyIsMarked…`, `TestABlockThatDanglesFromVersion8…` | Replaced by `TestALeaderSealsAgainWhatAListOfVersion8NamesAndTheBucketLacks`, which needs no operator |
+| `TestAnUpgradedPartitionGoesOnSealingWhileItsBucketIsUnfitForAHead` | Removed with that behaviour |
+| `TestTheHeadKeepsEverySealedPointThroughAnyHistory` | Its part at version 8 seals on the disks and then uploads, and never from a copy of the bucket. So it no longer excuses a missing block |
+
+## The second reader's verdict
+
+Open.
