@@ -44,8 +44,8 @@ func (p *period) count(points uint64, maxT, now int64) {
 
 // full reports whether a period has as much as should be sealed at once. Sealing goes through all the series in memory,
 // so a shard that is growing to millions waits each time until they have doubled.
-func (p *period) full(seriesInMemory int) bool {
-	return p.points >= maxPeriodPoints || p.newSeries >= max(block.MaxNewSeries, uint64(seriesInMemory)/2)
+func (p *period) full(seriesInMemory int, mostNewSeries uint64) bool {
+	return p.points >= maxPeriodPoints || p.newSeries >= max(mostNewSeries, uint64(seriesInMemory)/2)
 }
 
 // CutDue returns the open period, and reports whether it should end. The time is the partition's clock.
@@ -55,7 +55,7 @@ func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	p := &sh.period
 	backfilled := p.backfilledPoints >= max(minBackfillPoints, p.points/4) && now-p.backfilledAt >= backfillPause.Milliseconds()
 	expired := p.openedAt != 0 && (sh.policy.CutBetween(p.openedAt, now) || (0 < now && now < p.openedAt)) // The clock may have been set back.
-	return p.number, expired || backfilled || p.full(sh.table.Len())
+	return p.number, expired || backfilled || p.full(sh.table.Len(), sh.policy.MostNewSeries())
 }
 
 // Cut ends a period, unless it has ended already. Like Append, it follows the log.
@@ -81,7 +81,7 @@ func (sh *Shard) cut(nonce uint64) {
 	sh.newHead()
 }
 
-func policyOf(p model.Partition, duration time.Duration) block.Policy {
+func policyOf(p model.Partition, cfg *Config) block.Policy {
 	// The multiplier is odd, so that neighbouring partitions get phases that are far apart and none repeats.
-	return block.Policy{Duration: duration, Phase: float64(uint16(p)*40503) / (1 << 16)}
+	return block.Policy{Duration: cfg.BlockDuration, Memory: cfg.Memory, Phase: float64(uint16(p)*40503) / (1 << 16)}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 func TestAGrowingShardIsSealedEachTimeItDoublesAndAChurningOneSteadily(t *testing.T) {
@@ -12,7 +14,7 @@ func TestAGrowingShardIsSealedEachTimeItDoublesAndAChurningOneSteadily(t *testin
 		var p period
 		for i := 1; i <= 64; i++ {
 			p.newSeries += step
-			if p.full(inMemory(i * step)) {
+			if p.full(inMemory(i*step), block.MaxNewSeries) {
 				atSteps = append(atSteps, i)
 				p = period{}
 			}

@@ -83,6 +83,8 @@ type Config struct {
 	Retention func(tenant string) time.Duration
 	// ReplicaLabel returns a tenant's ha_replica_label, for the deletions that do not state it.
 	ReplicaLabel func(tenant string) string
+	// Memory, if set, is the node's, and bounds the series of one block on a small node.
+	Memory int64
 	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
 	// dropped unless it does, so none expires by a retention that is older than its write.
 	ConfirmRetention func(context.Context) bool

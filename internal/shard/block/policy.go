@@ -46,6 +46,17 @@ type Policy struct {
 	Duration time.Duration
 	// Phase, in [0, 1), differs between partitions, so that they do not all seal or merge at once.
 	Phase float64
+	// Memory, unless 0, is the node's. A small one lowers MaxNewSeries.
+	Memory int64
+}
+
+// MostNewSeries is MaxNewSeries for the node. A listed series takes about 250 bytes, and a few builds may run at once.
+func (p Policy) MostNewSeries() uint64 {
+	const memoryPerSeries = 4 << 10
+	if p.Memory == 0 {
+		return MaxNewSeries
+	}
+	return min(MaxNewSeries, uint64(p.Memory/memoryPerSeries))
 }
 
 func (p Policy) milliseconds(units float64) int64 {
@@ -148,7 +159,7 @@ func (p Policy) Runs(blocks []*Meta, now int64) (runs []Run) {
 			groups = groupBy(g.blocks, func(m *Meta) Window { return p.window(shortWindow, m.MinT) })
 		}
 		for _, g := range groups {
-			for _, run := range splitByNewSeries(g.blocks) {
+			for _, run := range p.splitByNewSeries(g.blocks) {
 				for _, part := range splitByPeriods(blocks, run) {
 					runs = append(runs, Run{Blocks: part, closed: p.IsClosed(g.window, now), crowded: len(g.blocks) >= maxOpenWindowBlocks})
 				}
@@ -202,13 +213,13 @@ func totalSize(blocks []*Meta) (size int64) {
 	return size
 }
 
-// splitByNewSeries divides blocks into runs that have at most MaxNewSeries, or a single block.
-func splitByNewSeries(blocks []*Meta) (runs [][]*Meta) {
+// splitByNewSeries divides blocks into runs that have at most MostNewSeries, or a single block.
+func (p Policy) splitByNewSeries(blocks []*Meta) (runs [][]*Meta) {
 	start := 0
 	var series uint64
 	for i, m := range blocks {
 		series += m.NewSeries
-		if series > MaxNewSeries && i > start {
+		if series > p.MostNewSeries() && i > start {
 			runs = append(runs, blocks[start:i])
 			start = i
 			series = m.NewSeries

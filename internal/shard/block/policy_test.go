@@ -72,6 +72,9 @@ func TestAMergeHoldsABoundedNumberOfSeries(t *testing.T) {
 		hours[i].NewSeries = MaxNewSeries / 2
 	}
 	require.Equal(t, [][]*Meta{hours[:2], hours[2:4]}, policy.Plan(hours, 2*day, []Retention{kept(week)}))
+	small := policy
+	small.Memory = 512 << 20
+	require.Empty(t, small.Plan(hours, 2*day, []Retention{kept(week)}))
 }
 
 func TestALoweredRetentionRewritesOnlyBlocksThatItMuchConcerns(t *testing.T) {
