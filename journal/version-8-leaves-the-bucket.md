@@ -12,7 +12,7 @@ A partition from cluster version 8 went on sealing by that version's rules until
 |---|---|
 | Refuse such a cluster, and have it pass through 0.4.0 | Lost on paper. A node cannot tell before it has replayed each log, by when it has written to its folder. And a partition of 0.4.0 may still lack its head, if its bucket was unfit |
 | Convert offline, in a command | Lost on paper. The replicas' logs differ, so only a leader knows the last list |
-| **The leader makes the logged list the first head, before anything else** | Chosen. `shard/v8_lists.go` has 65 lines |
+| **The leader makes the logged list the first head, before anything else** | Chosen. `shard/v8_lists.go` has 60 lines |
 
 The head's own protocol then does what the old one did:
 
@@ -33,4 +33,4 @@ A follower that is ahead of the logged list cannot compact if it comes to lead b
 It now reaches version 8's state by sealing on the disks and moving the blocks. That showed a fault of any cluster that is given a bucket: a snapshot that began before the move failed, if the replica dropped a file meanwhile. The files now stay until it is written.
 Of 600 seeds, 152 took over from version 8. One that did not shows [V302](bugs/v302-a-lost-head-can-mark-a-whole-log.md), with the earlier code too.
 
-About 2,100 lines of tests went with the code, and [some stories changed](changed-tests/stories-with-a-head.md).
+About 2,400 lines of tests went with the code, and [some stories changed](changed-tests/stories-with-a-head.md).

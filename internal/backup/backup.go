@@ -72,6 +72,8 @@ type Manifest struct {
 	RetainedFrom map[string]int64 `json:"retained_from,omitempty"`
 	// Silences has those of each tenant's pager that had not expired.
 	Silences map[string][]Silence `json:"silences,omitempty"`
+	// Secrets, if set, has what Catalog lacks for that reason.
+	Secrets *Encrypted `json:"secrets,omitempty"`
 	// LaterTenants took the name of a deleted tenant while the backup ran. What the archives have under that name may be the deleted one's.
 	LaterTenants []string `json:"later_tenants,omitempty"`
 }
@@ -126,8 +128,10 @@ type manifestFile struct {
 // Progress is called, from several goroutines, each time that one of so many partitions is done.
 type Progress func(of int)
 
-// Options say what a backup may leave out. At most one may be set.
+// Options say how a backup is made. Tenant and Since exclude each other.
 type Options struct {
+	// SecretsKey is the text of one that takes the place of the cluster's, as for a backup that is handed to its tenant.
+	SecretsKey string
 	// Tenant leaves out all other tenants.
 	Tenant string
 	// Since is the name of a backup beside the new one, and leaves out the blocks that it has.
@@ -153,6 +157,9 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 	m.Catalog.Baselines = nil // They say nothing to a restore from this backup, and name every tenant.
 	if err == nil {
 		err = m.takeSilences(ctx, from)
+	}
+	if err == nil {
+		err = m.protectSecrets(ctx, from, o.SecretsKey)
 	}
 	if err != nil {
 		return m, err

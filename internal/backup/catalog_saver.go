@@ -31,6 +31,8 @@ type CatalogSaver struct {
 	Status func() multiraft.Status
 	// MayWrite fails while the node may belong to a copy of the cluster. The original would take such a save for its own lost future.
 	MayWrite func() error
+	// SecretsKey returns the node's.
+	SecretsKey func() SecretsKey
 	// Ago and Now are those of heartbeat.NodeTime.
 	Ago    func(time.Duration) int64
 	Now    func() time.Time
@@ -100,7 +102,11 @@ func (s CatalogSaver) save(ctx context.Context, life, mark uint64, last savedCat
 	// The mark is a change too, but no reason for another save.
 	saved = savedCatalog{snapshot.Version + 1, []uint64{mark}}
 	snapshot.SaveMarks, snapshot.Baselines = saved.marks, nil
-	data, err := json.Marshal(Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom})
+	m := Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom}
+	if err := m.encryptSecrets(s.SecretsKey()); err != nil {
+		return saved, err
+	}
+	data, err := json.Marshal(m)
 	if err != nil {
 		return saved, err
 	}
@@ -132,6 +138,7 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 	if err != nil {
 		return nil, err
 	}
+	saved.decryptSecrets(s.SecretsKey())
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return nil, err
 	}

@@ -202,6 +202,9 @@ func (r *restore) saveBaseline(ctx context.Context, id string) error {
 	base := catalog.Baseline{
 		Cluster: r.Catalog.InitialCluster.Cluster.ID, Version: r.Catalog.Version, Began: r.Began.UnixMilli(), Sums: r.Catalog.SumsOf(id),
 	}
+	if r.checkSecrets(id) != nil {
+		base.Version-- // It has not had all of this backup, so a restore with the key must not take what it lacks for a removal.
+	}
 	r.note(func() { maps.Copy(base.Sums, r.baselines[id]) })
 	body, err := json.Marshal(base)
 	if err == nil {

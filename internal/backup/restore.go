@@ -43,6 +43,8 @@ type RestoreOptions struct {
 	Replace bool
 	// SettingsOnly stops before the points, once the senders have been let in.
 	SettingsOnly bool
+	// SecretsKey is the text of that which the secrets were encrypted with, if it is not the cluster's.
+	SecretsKey string
 	// Waiting, unless nil, is told now and then why points are being sent again.
 	Waiting func(reason error)
 	// LoadOrder is rules.LoadOrder.
@@ -123,6 +125,9 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 }
 
 func (r *restore) run(ctx context.Context, partitions int, progress Progress) (Restored, error) {
+	if err := r.openSecrets(ctx); err != nil {
+		return Restored{}, err
+	}
 	if err := r.plan(); err != nil {
 		return Restored{}, err
 	}
@@ -130,6 +135,7 @@ func (r *restore) run(ctx context.Context, partitions int, progress Progress) (R
 		return Restored{}, err
 	}
 	if r.withTemplate = r.takesTemplate(); r.withTemplate {
+		_ = r.goOn(r.checkSecrets(tenant.Template), "the default alertmanager_urls") // It is no outage.
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
@@ -290,6 +296,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 		return err
 	}
 	// The silences must be in place before any rule can fire.
+	_ = r.goOn(r.checkSecrets(t.ID), "the pager, its silences and any alertmanager_urls of tenant %s", t.ID) // It is no outage.
 	if err := r.goOn(r.restorePager(ctx, t.ID), "the pager of tenant %s", t.ID); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ func backupCommand(c *invocation) *cobra.Command {
 	var since string
 	cmd := action("backup PLACE", "Copy a running cluster's points, tenants, rules and tokens; with --tenant, only that tenant's",
 		1, 1, func(args []string) error { return c.backup(args[0], since) })
+	c.bindSecretsKey(cmd)
 	cmd.Flags().StringVar(&since, "since", "", "copy only the blocks that this backup lacks; it must be beside PLACE, and a restore will need it")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark backup s3://backups/tidemark/$(date +%F)"
@@ -36,12 +38,22 @@ func restoreCommand(c *invocation) *cobra.Command {
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
 		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, replace, o) })
 	cmd.Flags().BoolVar(&replace, "replace", false, "also undo the later edits of settings, rule groups, pagers, silences and dashboards")
+	c.bindSecretsKey(cmd)
 	cmd.Flags().BoolVar(&fromBucket, "from-bucket", false, "PLACE is no backup, but the --bucket of a cluster that has been lost")
 	cmd.Flags().StringVar(&o.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
 	cmd.Flags().BoolVar(&o.TrustReusedNames, "trust-reused-names", false, "with --from-bucket, also restore what may be a deleted tenant's into a later tenant of its name")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
+}
+
+func (c *invocation) bindSecretsKey(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&c.secretsKey, "secrets-key", "",
+		"the `secret` of the backup's pagers, if it is not this cluster's --secrets-key or admin token (TIDEMARK_SECRETS_KEY)")
+}
+
+func (c *invocation) givenSecretsKey() string {
+	return cmp.Or(c.secretsKey, os.Getenv("TIDEMARK_SECRETS_KEY"))
 }
 
 func (c *invocation) backup(place, since string) error {
@@ -54,7 +66,7 @@ func (c *invocation) backup(place, since string) error {
 			return err
 		}
 	}
-	m, err := backup.Take(c.ctx, c.cluster.As(""), store, backup.Options{Tenant: c.cluster.Tenant, Since: since}, c.progress())
+	m, err := backup.Take(c.ctx, c.cluster.As(""), store, backup.Options{Tenant: c.cluster.Tenant, Since: since, SecretsKey: c.givenSecretsKey()}, c.progress())
 	if err != nil {
 		return err
 	}
@@ -90,6 +102,9 @@ func (c *invocation) backup(place, since string) error {
 			t.printf("To be restored it needs these beside it: %s.", strings.Join(needs, ", "))
 		}
 	})
+	if len(m.Catalog.Pagers) > 0 {
+		fmt.Fprintln(c.log, "The pagers' secrets are in it unencrypted. To end that, give this command or the nodes a --secrets-key, and finalize any upgrade.")
+	}
 	return cmp.Or(err, c.reportLeftOut(lost))
 }
 
@@ -106,6 +121,7 @@ func (c *invocation) reportLeftOut(leftOut []string) error {
 
 func (c *invocation) runRestore(place string, fromBucket bool, how backup.RestoreOptions, o backup.BucketOptions) (backup.Restored, error) {
 	c.cluster = c.cluster.WithAllRoles()
+	how.SecretsKey = c.givenSecretsKey()
 	how.Waiting, how.LoadOrder = c.waiting, rules.LoadOrder
 	if fromBucket {
 		from, err := bucket.Open(place)

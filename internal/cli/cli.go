@@ -72,8 +72,9 @@ const requestTimeout = 5 * time.Minute
 
 // An invocation is one run of a command.
 type invocation struct {
-	cluster client.Cluster
-	json    bool
+	cluster    client.Cluster
+	json       bool
+	secretsKey string
 	// tenantFlag is true if --tenant was given. TIDEMARK_TENANT is only a default, which a command may have no use for.
 	tenantFlag bool
 	readTokens TokenReader

@@ -43,6 +43,7 @@ disks while the rest of their cluster was down, it would found a second one.
 Exits with 3 if there is a cluster.`
 	cmd.Example = "  tidemark init --url http://a:9400"
 	c.bind(cmd)
+	c.bindSecretsKey(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.nodes, "nodes", 0, "wait for at least this many nodes, if --join does not name them all")
 	f.BoolVar(&o.beside, "beside", false, "go on though another cluster has members at these nodes' addresses, or uses their bucket")

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/backupapi"
@@ -60,6 +62,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		MayExpire:        n.catalog.MayExpire,
 		ConfirmRetention: leader.unlessCopy(n.retentionConfirmer()),
 		Guard:            n.guard,
+		Memory:           n.budget.Limit(),
 		Damaged: func(p model.Partition, _ error) {
 			// A partition's only replica cannot be repaired from another, so it goes on serving what is undamaged.
 			if len(n.catalog.Replicas(p)) != 1 {
@@ -105,8 +108,10 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 }
 
 func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader leadership) {
+	secretsKey := sync.OnceValue(func() backup.SecretsKey { return backup.KeyOf(cmp.Or(n.cfg.SecretsKey, n.cfg.AdminToken)) })
 	saver := backup.CatalogSaver{
-		Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger,
+		SecretsKey: secretsKey,
+		Catalog:    n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger,
 		MayWrite: func() error { return leader.claim.MayWriteHead(blockstore.Continuing) },
 	}
 	n.losses = losses.New(losses.Config{
@@ -128,7 +133,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
-	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time)...)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time, secretsKey)...)
 }
 
 // place is where the node runs, as far as that tells it from a copy of itself. The machine's name

@@ -8,7 +8,7 @@ Harm: Access
 
 ## Known issue
 
-Backups and the bucket hold pagers' secrets in the clear.
+A cluster that has neither `--admin-token` nor `--secrets-key` puts pagers' secrets into backups and the bucket in the clear.
 
 ## How it showed
 
@@ -22,6 +22,17 @@ Before each request with the token to a node's own URL, `backup` reads `/-/ready
 
 That keeps the token from a program that has been given a dead node's address. One that pretends to be a node could pass any challenge on to a real one, so only TLS keeps it out.
 
+From cluster version 11, backups and the bucket's catalog hold pagers, and Alertmanagers' URLs, only encrypted. `TestBackupsAndTheBucketHoldSecretsOnlyUnderTheClustersKey` shows it, and that a restore without the key can be completed with it.
+
+| The key | Outcome |
+|---|---|
+| `--secrets-key`, without which `backup` refuses and the bucket gets no pagers | The first plan. Every nightly backup of a cluster with a pager would fail after the upgrade, and a restore from the bucket would page nobody |
+| The cluster secret | A copy of a cluster must be given another, and it is rotated without a restart |
+| **`--secrets-key`, or else the admin token** | Chosen. A cluster beyond loopback has that token unless it is `--insecure`, and its operator keeps it already |
+
+The whole configuration is encrypted. To leave a masked copy in the clear would parse each of 30,000 pagers at every save of the catalog.
+
 ## What is left
 
-A backup must be restored when all else is lost, so a key for its secrets would be one more thing that the operator must keep. No fix was tried. `TestABackupHoldsNoPagersSecretInTheClear` is marked as expected to fail.
+A cluster without credentials has no secret to derive a key from. One that it made up would be lost with its disks, just when a restore needs it. To refuse its backups is still possible, and was not done.
+What earlier releases have written stays as it is. `TestABackupHoldsNoPagersSecretInTheClear` is marked as expected to fail.

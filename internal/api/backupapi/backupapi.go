@@ -35,10 +35,16 @@ const (
 )
 
 // Routes returns the endpoints.
-func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, now *heartbeat.NodeTime) []rest.Route {
+func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, now *heartbeat.NodeTime,
+	secretsKey func() backup.SecretsKey,
+) []rest.Route {
 	s := server{c, host, blocks, replicas, now, new(sync.Map)}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
+		// An administrator can read the secrets themselves from the catalog.
+		{Pattern: "GET /admin/backup/secrets-key", Scope: rest.Admin, Serve: func(w http.ResponseWriter, _ *http.Request, _ string) {
+			rest.JSON(w, http.StatusOK, secretsKey())
+		}},
 		{Pattern: "PUT /admin/backup/baselines/{id}", Scope: rest.Admin, Serve: s.setBaseline},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
