@@ -6,12 +6,20 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-While a tenant gets back history with more series in one day than its nodes have room for, some of its live writes get 503 for memory, and are sent again. No test shows it yet.
+While a node of 128 MiB gets back millions of series, about one in a thousand of that tenant's live writes of new series gets 503 for memory, and is sent again. No test shows it yet.
 
 ## How it showed
 
 `TestARestoreOfMoreSeriesThanFitIntoMemoryRefusesNoLiveSender` was run with 500,000 series a day for eight days, on a node of 128 MiB. The restore ended, and 278 of some 6,000 live writes of new series got 503. At least 44 of those came afterwards, during the test's last query, which was too large for that node. With 100,000 a day none does.
 
-## The cause
+## The causes
 
-By a profile, it is not the [history](../history-is-not-active.md) itself. To rule out an earlier value, each request is compared with the tenant's forgotten series of the same days. `shard.findForgotten` lists those, in memory that no budget counts, and a false match of 32 bits of an ID brings a search of them all.
+Our first account blamed the lists of `shard.findForgotten`. Profiles of the heap at the refusals themselves did not show those, but three other things. Each figure is of one run, on a machine with three to six runnable threads for each core.
+
+| Cause | Fix | Live writes refused for memory |
+|---|---|---|
+| The restore took its half of the pool for writes. Its own buffers then shrank that pool below what it held, and live writes had no share | Backfill counts against them for half of the pool at most. `TestBackfillLeavesRoomForLiveWritesInAPoolThatShrinks` | With three days: 33 of about 4,000, all for this. No later run had one |
+| Sealing listed up to 262,144 series, in 46 MB | A node under 1 GiB cuts a period, and bounds a merge, at one new series for each 4 KiB of its memory | With eight days: 481 in the first eight minutes before, and 6 of about 4,700 in the first seven after |
+| The restore's requests held about 40 MB of buffers, where the pool for writes has 25 MiB | None yet. Smaller requests for a small node would do | Those 6 |
+
+In the run before the second fix, the restore itself gave up after eight minutes, since the leader kept refusing it for overload.
