@@ -203,6 +203,7 @@
 - [How does a cluster move to a new release?](upgrades.md)
 - [Where to keep usage that one can bill from](usage.md)
 - [Rates in vector instructions](vector-kernels.md)
+- [Version 8 leaves the bucket's protocol](version-8-leaves-the-bucket.md)
 - [Waiting by sources](waiting-by-sources.md)
 - [What a panel waits for](waiting-for-cores.md)
 - [Which of the watermark's cases are needed?](watermark-cases.md)

@@ -707,6 +707,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U200: a restore of ten times a node's room makes it refuse some live writes **(open)**](u200-a-very-large-restore-refuses-some-live-writes.md)
 - [U312: an import that exited with 0 was short, or merged two series](u312-an-import-was-short-or-merged.md)
 - [V300: replicas that all have a copy of the bucket seal into the copy **(open)**](v300-every-replica-with-a-copy-of-the-bucket.md)
+- [V302: after the bucket loses a head, two leaders can mark a log that lacks nothing **(open)**](v302-a-lost-head-can-mark-a-whole-log.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
