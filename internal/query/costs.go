@@ -58,9 +58,9 @@ func (c *costCache) get(shape uint64) time.Duration {
 }
 
 // guessCost stands in for the cost of an unknown shape. Most are the panels of one host, which few nodes should be asked for.
-func guessCost(tasks []scan.Task, background bool) time.Duration {
+func guessCost(tasks []scan.Task) time.Duration {
 	isWide := func(t scan.Task) bool { return !slices.ContainsFunc(t.Matchers, namesSource) }
-	if background || !slices.ContainsFunc(tasks, isWide) {
+	if !slices.ContainsFunc(tasks, isWide) {
 		return 0
 	}
 	return unknownCost

@@ -38,6 +38,9 @@ const (
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
 	unservedLimit = 10 * time.Second
+	// spreadRulesAbove is the processor time from which background work is spread over many nodes. Nobody waits for a rule's
+	// next few milliseconds, each further call repeats the fixed cost of every task, and the usual nodes have kept its windows.
+	spreadRulesAbove = 500 * time.Millisecond
 	// backgroundWaitLimit is how long background work may wait, on top of the time that it may work.
 	backgroundWaitLimit = 10 * time.Minute
 )
@@ -488,19 +491,22 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 	cost := r.costs.get(shapeOf(r.id, tasks))
 	var replicas fanout.Replicas = alive
 	large := cost >= largeQuery
-	if large {
+	var placement func(model.Partition) []rpc.NodeID
+	if r.options.Background && cost < spreadRulesAbove {
+		replicas, placement, large = probe.Steady{Result: alive}, r.cfg.Catalog.Replicas, false
+	} else if large {
 		// A small part of the cost is spent on waiting for nodes, so as to use them all.
 		replicas = alive.Patient(ctx, min(cost/32, firstCatchUpTimeout))
 		timeout = min(max(timeout, cost/16), laterCatchUpTimeout)
 	} else if cost == 0 {
-		cost = guessCost(tasks, r.options.Background)
+		cost = guessCost(tasks)
 	}
 	readIndexes := r.readIndexes
 	missing := slices.Clone(r.coverage.Missing)
 	request := r.request(tasks)
 	request.CatchUpTimeout = timeout
 	return fanout.Job[*scan.Reply]{
-		Replicas: replicas, Cost: cost, Large: large, Background: r.options.Background,
+		Replicas: replicas, Cost: cost, Large: large, Placement: placement, Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -68,6 +69,31 @@ func oneForEachPartition(calls []Call) (split []Call) {
 		}
 	}
 	return split
+}
+
+// keepToUsual leaves each partition no choice but the node that would read it if all were well, if that is among its best.
+// So a node that is unfit changes nothing for the partitions of the others.
+func keepToUsual(choices []choice, placement func(model.Partition) []rpc.NodeID, self rpc.NodeID) {
+	// Of equal offers the first wins. The order differs between the nodes that ask, so that all replicas get some of the work.
+	byTaste := func(a, b rpc.NodeID) int { return cmp.Compare(a^self, b^self) }
+	placed := make([]choice, 0, len(choices))
+	numbers := make(map[model.Partition]int, len(choices))
+	for i, c := range choices {
+		slices.SortFunc(c.nodes, byTaste)
+		numbers[c.partition] = i
+		if nodes := slices.Clone(placement(c.partition)); len(nodes) > 0 {
+			slices.SortFunc(nodes, byTaste)
+			placed = append(placed, choice{c.partition, nodes})
+		}
+	}
+	for _, usual := range assignToFewest(placed, self) {
+		for _, p := range usual.Partitions {
+			c := &choices[numbers[p]]
+			if i := slices.Index(c.nodes, usual.Node); i >= 0 {
+				c.nodes = c.nodes[i : i+1]
+			}
+		}
+	}
 }
 
 // assignToFewest covers the partitions greedily with few nodes. This node comes first,

@@ -65,6 +65,8 @@ type Job[R any] struct {
 	Cost time.Duration
 	// Large says that the cost is no guess, and is far more than that of the calls.
 	Large bool
+	// Placement, if set, asks for the fewest nodes, and for the same ones each time. It names a partition's replicas.
+	Placement func(model.Partition) []rpc.NodeID
 	// Background says that no person is waiting, so that a hedge is seldom worth its cost.
 	Background bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
@@ -112,7 +114,9 @@ type run[R any] struct {
 
 func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Why) (calls []Call, unserved []model.Partition) {
 	choices, unserved := choose(r.job.Replicas, partitions, tried)
-	if r.job.Cost > spreadAbove {
+	if r.job.Placement != nil {
+		keepToUsual(choices, r.job.Placement, r.cfg.Self)
+	} else if r.job.Cost > spreadAbove {
 		calls = assignEvenly(choices)
 		if r.job.Large && len(choices) < 2*len(calls) {
 			calls = oneForEachPartition(calls)

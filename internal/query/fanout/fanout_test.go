@@ -240,3 +240,46 @@ func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 		require.InDelta(t, jobs+jobs/10+100, calls.Load(), 5)
 	})
 }
+
+// shuffled is a ring whose replicas answer in any order, and of which one may be unfit.
+type shuffled struct {
+	ring
+	unfit rpc.NodeID
+}
+
+func (s shuffled) Candidates(dst []rpc.NodeID, p model.Partition) ([]rpc.NodeID, int) {
+	nodes, _ := s.ring.Candidates(nil, p)
+	nodes = slices.DeleteFunc(nodes, func(n rpc.NodeID) bool { return n == s.unfit })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return append(dst, nodes...), len(nodes)
+}
+
+func TestARepeatedJobKeepsToItsNodesAndAnUnfitOneMovesOnlyItsOwnPartitions(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		readers := func(unfit rpc.NodeID) (of [24]rpc.NodeID) {
+			fanout.Run(t.Context(), newFanout(alive), job{
+				Replicas: shuffled{12, unfit}, Cost: 100 * time.Millisecond,
+				Placement: func(p model.Partition) []rpc.NodeID {
+					nodes, _ := shuffled{ring: 12}.Candidates(nil, p)
+					return nodes
+				},
+				Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
+					for _, p := range c.Partitions {
+						of[p] = c.Node
+					}
+					return c.Partitions, nil, nil
+				},
+			}, upTo(len(of)))
+			return of
+		}
+		usual := readers(0)
+		require.LessOrEqual(t, len(slices.Compact(slices.Sorted(slices.Values(usual[:])))), 5)
+		for unfit := range rpc.NodeID(13) {
+			got := readers(unfit)
+			require.Equal(t, got, readers(unfit))
+			for p, node := range got {
+				require.Equal(t, usual[p] != unfit, node == usual[p])
+			}
+		}
+	})
+}

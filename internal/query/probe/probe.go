@@ -40,6 +40,9 @@ const (
 	slowAnswer = 25 * time.Millisecond
 	suspectFor = 3 * time.Second
 
+	// No read counts on a node that has owed an answer for silentAfter, until it gives one.
+	silentAfter = 10 * time.Millisecond
+
 	// A node that has answered a probe after more than busyAnswer counts as busy for the next stallLimit.
 	busyAnswer = 100 * time.Millisecond
 )
@@ -168,6 +171,22 @@ func (p *Prober) currentSuspects() map[rpc.NodeID]bool {
 			if rand.Float64() >= weight {
 				nodes[node] = true
 			}
+		}
+	}
+	return nodes
+}
+
+// silentNodes returns those that owe an answer for longer than a healthy node takes.
+func (p *Prober) silentNodes() (nodes map[rpc.NodeID]bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := p.cfg.Clock.Mono()
+	for node, l := range p.peers {
+		if l.down || now-l.since > silentAfter {
+			if nodes == nil {
+				nodes = map[rpc.NodeID]bool{}
+			}
+			nodes[node] = true
 		}
 	}
 	return nodes

@@ -278,3 +278,25 @@ func TestASlowNodeIsReadFromByItsWeight(t *testing.T) {
 		require.Equal(t, 1000, offered[3])
 	})
 }
+
+func TestASteadyReadPrefersAnyReplicaUnlessItIsSilentOrFarBehind(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		preferred := func() []rpc.NodeID {
+			nodes, n := Steady{probe(t, p)}.Candidates(nil, 0)
+			require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, nodes)
+			time.Sleep(2 * silentAfter)
+			return nodes[:n]
+		}
+		replicas[2].delay.Store(int64(time.Millisecond))
+		require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, preferred(), "it is only the last to answer")
+
+		replicas[4].commit.Store(closeBehind + 1)
+		require.ElementsMatch(t, []rpc.NodeID{2, 4}, preferred())
+
+		replicas[3].commit.Store(1)
+		replicas[2].delay.Store(int64(time.Minute))
+		preferred()
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, preferred())
+	})
+}

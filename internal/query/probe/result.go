@@ -36,9 +36,10 @@ const manyNodes, stragglers = 64, 8
 type Result struct {
 	replicas      func(model.Partition) []rpc.NodeID
 	suspects      map[rpc.NodeID]bool
-	decided       chan struct{} // closed once every partition has a majority
-	nearlyDecided chan struct{} // signalled when a probe of bare majorities lacks only stragglers
-	allHeard      chan struct{} // signalled when no node owes an answer
+	silent        map[rpc.NodeID]bool // as the probe began
+	decided       chan struct{}       // closed once every partition has a majority
+	nearlyDecided chan struct{}       // signalled when a probe of bare majorities lacks only stragglers
+	allHeard      chan struct{}       // signalled when no node owes an answer
 
 	mu      sync.Mutex
 	tracker *quorum.Tracker
@@ -63,7 +64,8 @@ func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Resu
 		groups[i] = uint32(partition)
 	}
 	s := &Result{
-		replicas: p.cfg.Replicas, suspects: p.currentSuspects(), decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
+		replicas: p.cfg.Replicas, suspects: p.currentSuspects(), silent: p.silentNodes(),
+		decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
 		allHeard: make(chan struct{}, 1), tracker: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
 	}
 	if len(groups) == 0 {
