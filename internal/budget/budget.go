@@ -28,6 +28,8 @@ type Budget struct {
 	Notifications, Retries *Pool
 	// Results holds the answers that are kept for a panel's next refresh.
 	Results *Pool
+	// Windows holds what rules keep of their long windows for their next evaluation.
+	Windows *Pool
 
 	limit   int64
 	history historyPromise
@@ -49,6 +51,7 @@ func New(c clock.Clock, limit int64, left func() int64) *Budget {
 	b.Proposals = b.newPool(proposals, floor)
 	b.Queries = b.newPool(queries, 0)
 	b.Results = b.newPool(results, 0)
+	b.Windows = b.newPool(windows, 0)
 	b.Notifications = b.newPool(notifications, limit/2)
 	b.Retries = b.newPool(retries, limit/2)
 	return b

@@ -111,6 +111,7 @@ type Engine struct {
 	recent     recentPlans
 	histories  *hosttags.Cache
 	cache      *resultcache.Cache
+	windows    *shard.Windows
 	queues     queues
 	memory     *budget.Pool
 	metrics    *metrics
@@ -135,6 +136,7 @@ func New(cfg Config) *Engine {
 	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching}
 	e.metrics = newMetrics(cfg.Metrics, cfg.Memory)
 	e.cache = resultcache.New(cfg.Clock, cfg.Memory.Results)
+	e.windows = shard.NewWindows(cfg.Clock, cfg.Memory.Windows)
 	e.histories = hosttags.NewCache(e.memory.Most() / 8)
 	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
@@ -146,7 +148,7 @@ func New(cfg Config) *Engine {
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
-		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses,
+		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
@@ -159,10 +161,11 @@ func New(cfg Config) *Engine {
 	return e
 }
 
-// Run trims the cache of results until ctx ends, and then ends the engine's idle child processes.
+// Run trims the cached results and the kept windows until ctx ends, and then ends the engine's idle child processes.
 func (e *Engine) Run(ctx context.Context) error {
 	for clock.Sleep(ctx, trimInterval) {
 		e.cache.Trim()
+		e.windows.Trim()
 	}
 	e.sandboxes.Close()
 	return nil

@@ -30,7 +30,7 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer)
 	if narrowed := p.plan.Narrowed(r.replicaLabel()); narrowed == nil || r.options.Outlook != nil || r.joinsTags {
 		err = evaluate(p.plan.PushedDown())
 	} else if err = evaluate(narrowed); errors.Is(err, plan.ErrKeysRepeat) || isOverCount(err) {
-		r.stats.Series, r.stats.Points, r.moved = 0, 0, 0
+		r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved = 0, 0, 0, 0
 		err = evaluate(p.plan.PushedDown())
 	}
 	if err != nil {

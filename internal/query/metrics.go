@@ -26,6 +26,9 @@ func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_query_cache_bytes", Help: "Memory held by the answers that this node keeps for their next refresh.",
 	}, func() float64 { return float64(memory.Results.Used()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_query_kept_windows_bytes", Help: "Memory held by the long windows that this node keeps for rules' next evaluation.",
+	}, func() float64 { return float64(memory.Windows.Used()) })
 	return &metrics{
 		queries: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_queries_total", Help: "Queries that this node was asked, by class and outcome.",

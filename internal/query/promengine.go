@@ -55,7 +55,7 @@ func newSandboxes(cfg Config, memory *budget.Pool) *sandboxes {
 func (r *read) fallBack(ctx context.Context, text string, s span) (value parser.Value, warnings annotations.Annotations, err error) {
 	for _, pushDown := range []promengine.PushDown{promengine.HistogramSums, promengine.NoPlans} {
 		r.stats.Series = 0
-		r.stats.Points = 0
+		r.stats.Points, r.stats.KeptPoints = 0, 0
 		value, warnings, err = r.evaluateWithEngine(ctx, text, s, pushDown)
 		if !r.needsEngine(err) {
 			break

@@ -97,6 +97,8 @@ type Options struct {
 	CompleteBeyond int64
 	// Asker, if set, names background work that is repeated. If that work has crashed most replicas of a partition, it fails with ErrBug.
 	Asker string
+	// Group, unless it is 0, tells the tenant's rule groups apart. The nodes then keep its long windows for its next evaluation.
+	Group uint64
 
 	spent    time.Duration // on parsing, which counts towards the timeout
 	wasQuick bool          // see Prepared
@@ -176,6 +178,8 @@ type Stats struct {
 	// and for the nodes. The rest of Total is evaluation here.
 	Probe, Queue, Fetch, Total time.Duration
 	Series, Points             int64
+	// KeptPoints did not have to be read, since a rule's kept windows stood for them.
+	KeptPoints int64
 	// ReusedSteps were taken from an earlier answer. Nothing else here includes them.
 	ReusedSteps int
 	Calls       []CallStats

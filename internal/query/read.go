@@ -296,6 +296,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		if r.slice == nil {
 			r.stats.Series += reply.Work.Series
 			r.stats.Points += reply.Work.Points
+			r.stats.KeptPoints += reply.Work.KeptPoints
 			r.moved += reply.Work.Moved
 			r.hold = r.hold.Merge(reply.Hold)
 		}
@@ -311,6 +312,8 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		return nil, scan.TooManySeries(r.maxSeries)
 	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
 		return nil, request.TooManyPoints(r.maxPoints)
+	case r.exceedsPointsWithoutKept():
+		return nil, request.TooManyPoints(r.tenant.Settings.MaxQueryPoints)
 	case resharded:
 		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
@@ -320,6 +323,12 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.coverage.Complete = false
 	}
 	return results, r.noteLateHalves(replies)
+}
+
+// exceedsPointsWithoutKept has the tenant's limit mean the same with kept windows. Otherwise a rule could work until they are lost.
+func (r *read) exceedsPointsWithoutKept() bool {
+	limit := r.tenant.Settings.MaxQueryPoints
+	return r.stats.KeptPoints > 0 && limit > 0 && r.stats.Points+r.stats.KeptPoints > limit
 }
 
 // cover adds to the coverage what a reply says of its results.
@@ -463,6 +472,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		WasQuick:       r.options.wasQuick,
 		CompleteBeyond: r.completeBeyond(),
 		Check:          r.check(),
+		Group:          r.options.Group,
 
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,

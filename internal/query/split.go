@@ -23,7 +23,7 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	if r.tenant.Layout.Fixed() && !slices.ContainsFunc(tasks, func(t scan.Task) bool { return t.Adjoins }) {
 		return r.scan(ctx, tasks)
 	}
-	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
+	hadPairs, series, points, kept, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved
 	split := r.splitAtResharding(tasks)
 	r.straddles = r.straddles || slices.ContainsFunc(tasks, r.isNearResharding)
 	results, err := r.scan(ctx, tasks)
@@ -34,7 +34,7 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	isPipelineNearResharding := func(t scan.Task) bool { return t.Kind == scan.Pipeline && r.isNearResharding(t) }
 	if r.hasPairs && !hadPairs && slices.ContainsFunc(tasks, isPipelineNearResharding) {
 		// The nodes must leave out more steps. Calls that lost a race may still be reading the tasks.
-		r.stats.Series, r.stats.Points, r.moved = series, points, moved
+		r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved = series, points, kept, moved
 		return r.scanAcrossReshardings(ctx, slices.Clone(tasks))
 	}
 	series, points = r.stats.Series-series, r.stats.Points-points

@@ -390,7 +390,7 @@ func (s *step) options(ctx context.Context, purpose string, o *watermark.Outlook
 			return query.Options{}, waitf(WaitQuery, "%v", err)
 		}
 	}
-	return query.Options{Background: true, View: s.view, Outlook: o, Asker: s.guarded("query", ", "+purpose).Name}, nil
+	return query.Options{Background: true, View: s.view, Outlook: o, Group: s.id, Asker: s.guarded("query", ", "+purpose).Name}, nil
 }
 
 // QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.

@@ -217,6 +217,9 @@ func (a *appender) appendSeries(slot uint32, s *model.Series) (overlaps bool) {
 	default:
 		overlaps = a.notePoints(slot, s, minT, maxT)
 	}
+	if overlaps {
+		a.tenant.noteOverlap(a.table.Get(slot).Key, minT)
+	}
 	if a.from.Passed != 0 {
 		a.lateHalves.note(a.table.Get(slot), &a.from, minT)
 	}

@@ -38,6 +38,7 @@ func (t *tenant) noteChange(now, minT int64, period uint64) {
 
 // noteExpiry is for a shard that has just replaced the blocks of a list. It needs the lock.
 func (sh *Shard) noteExpiry(before *block.List) {
+	sh.noteList(before)
 	sh.noteExpiryOfBackfills(before.Sealed)
 	gained := map[uint32]int64{}
 	for sign, list := range map[int64]*block.List{-1: before, 1: sh.served.List} {
@@ -58,6 +59,7 @@ func (sh *Shard) noteExpiry(before *block.List) {
 func (sh *Shard) noteExpiryOfBackfills(sealed uint64) {
 	for _, t := range sh.tenantsByNumber {
 		if t.backfilledIn > sealed {
+			t.rewrites.noteAll()
 			t.expiredAt = sh.clock.Load()
 		}
 	}

@@ -291,7 +291,7 @@ func (c *comparison) sumOnce(ctx context.Context, t int64, stored sample) (sum s
 // read returns the points of series n in a span. Unlike a query, it leaves tallies as they are.
 func (c *comparison) read(ctx context.Context, n int, sent *model.Series, minT, maxT int64) (*chunk.Points, error) {
 	r, f := c.reader, c.set.f
-	f.sel.MaxT = maxT
+	f.sel.MaxT, r.maxT = maxT, maxT
 	minT = max(minT, f.shards[0].minT)
 	r.deleted, r.meter = nil, chunk.Meter{}
 	if minT < maxT {

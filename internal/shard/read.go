@@ -45,6 +45,8 @@ type reader struct {
 	tenant         uint32
 	serial         uint64
 	key            chunkfile.Key
+	maxT           int64   // of the span being read
+	span           Samples // a WindowReader's buffer
 	meter          chunk.Meter
 	missed         misses
 	deleted        tombstones // those that match the series
@@ -77,16 +79,20 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 
 // read is ReadFrom for one stored series.
 func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Samples) error {
-	r.deleted = nil
+	l := set.latest(i)
+	return set.readSpan(ctx, r, i, l, max(minT, set.f.shards[l.part].minT), set.f.sel.MaxT, into)
+}
+
+// readSpan is read for any span in which no point has expired.
+func (set *Set) readSpan(ctx context.Context, r *reader, i int, l *incarnation, minT, maxT int64, into *Samples) error {
+	r.deleted, r.maxT = nil, maxT
 	r.meter = chunk.Meter{Room: into.Room, Beside: into.heldBytes}
 	f := set.f
-	l := set.latest(i)
 	p := &r.points
 	p.T = into.T[:0]
 	p.V = into.V[:0]
 	p.H = nil
 	p.Meter = &r.meter
-	minT = max(minT, f.shards[l.part].minT)
 	err := r.findTombstones(ctx, set, i)
 	into.Skipped, into.Disputed = into.Skipped[:0], false
 	r.downsampled.begin(&f.sel, minT, len(r.deleted) > 0 || l.id.IsDelta())
@@ -96,7 +102,7 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	if err == nil && len(r.downsampled.runs) > 0 {
 		err = p.NormalizeUnlessStopped(ctx)
 	}
-	if err == nil && len(r.downsampled.runs) > 0 && !r.addDownsampled(into, minT, f.sel.MaxT) {
+	if err == nil && len(r.downsampled.runs) > 0 && !r.addDownsampled(into, minT, maxT) {
 		r.downsampled.need = downsample.Raw
 		r.restart()
 		err = r.readSeries(ctx, f, l, minT)
@@ -105,7 +111,7 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 		err = p.NormalizeUnlessStopped(ctx)
 	}
 	if err == nil {
-		p.Clip(minT, f.sel.MaxT)
+		p.Clip(minT, maxT)
 		if kept := 1 + f.sel.beforeLatest; f.sel.Latest && p.Len() > kept {
 			p.Keep(p.Len()-kept, p.Len())
 		}
@@ -228,14 +234,14 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	p := &f.shards[l.part]
 	files, served, err := r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
 	if err == nil && f.sel.narrow {
-		err = r.decodeHeadsWithin(minT, f.sel.MaxT, &r.meter)
+		err = r.decodeHeadsWithin(minT, r.maxT, &r.meter)
 	} else if err == nil {
 		err = r.decodeHeads(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	maxT := f.sel.MaxT
+	maxT := r.maxT
 	if f.sel.Latest {
 		minT = max(minT, timeOfLatest(r.recent.T, maxT, f.sel.beforeLatest))
 	}
@@ -330,7 +336,7 @@ func (r *reader) nextCursor() *table.Cursor {
 func (r *reader) readBlocks(
 	sh *Shard, served *history, sel *Selection, lifetime seriestable.Lifetime, minT int64,
 ) error {
-	maxT := sel.MaxT
+	maxT := r.maxT
 	first, last := lifetime.Bounds()
 	for _, b := range served.blocks {
 		if !b.Overlaps(r.tenant, minT, maxT) {

@@ -219,6 +219,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 		return
 	}
 	t.noteChange(sh.clock.Load(), d.MinT, t.backfilledIn) // A deletion is no backfill.
+	t.rewrites.noteAll()
 	stone.tenant = t.number
 	stone.period = sh.period.number
 	if d.MaxT >= t.newest {

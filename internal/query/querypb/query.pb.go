@@ -140,8 +140,10 @@ type ScanRequest struct {
 	// Lets the node send the leads of pairs, and name late halves. It is set from cluster version 11 on.
 	FollowsTargets bool `protobuf:"varint,110,opt,name=follows_targets,json=followsTargets,proto3" json:"follows_targets,omitempty"`
 	// The ranks of halves whose points beyond the outlook's watermark are passed over.
-	LateHalves    []uint64 `protobuf:"fixed64,111,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
-	LateAfter     int64    `protobuf:"varint,112,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
+	LateHalves []uint64 `protobuf:"fixed64,111,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	LateAfter  int64    `protobuf:"varint,112,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
+	// Unless it is 0, a hash of the rule group that asks, and for which the node may keep long windows. Earlier releases ignore it.
+	Group         uint64 `protobuf:"fixed64,130,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *ScanRequest) GetLateAfter() int64 {
 	return 0
 }
 
+func (x *ScanRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -465,7 +474,9 @@ type ScanReply struct {
 	// The ranks of halves that are late for some series, of which a less preferred half has come further.
 	LateHalves []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
 	// The partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
-	Unwitnessed   []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	Unwitnessed []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	// The points that kept windows stood for, beside those that were read.
+	KeptPoints    int64 `protobuf:"varint,130,opt,name=kept_points,json=keptPoints,proto3" json:"kept_points,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,6 +707,13 @@ func (x *ScanReply) GetUnwitnessed() []uint32 {
 	return nil
 }
 
+func (x *ScanReply) GetKeptPoints() int64 {
+	if x != nil {
+		return x.KeptPoints
+	}
+	return 0
+}
+
 // A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -757,7 +775,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xd5\b\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xec\b\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -807,8 +825,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\vlate_halves\x18o \x03(\x06R\n" +
 	"lateHalves\x12\x1d\n" +
 	"\n" +
-	"late_after\x18p \x01(\x03R\tlateAfterB\r\n" +
-	"\v_generation\"\xca\x06\n" +
+	"late_after\x18p \x01(\x03R\tlateAfter\x12\x15\n" +
+	"\x05group\x18\x82\x01 \x01(\x06R\x05groupB\r\n" +
+	"\v_generation\"\xec\x06\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -841,7 +860,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\aoverdue\x18h \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vlate_halves\x18n \x03(\x06R\n" +
 	"lateHalves\x12 \n" +
-	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\"8\n" +
+	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\x12 \n" +
+	"\vkept_points\x18\x82\x01 \x01(\x03R\n" +
+	"keptPoints\"8\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"

@@ -41,11 +41,11 @@ type execution struct {
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
 
-	regexSize             int // of the matchers compiled so far, until it is over regex.Small
-	series, moved         int64
-	pairs                 bool
-	points, results       atomic.Int64
-	downsampled, disputed atomic.Bool
+	regexSize                   int // of the matchers compiled so far, until it is over regex.Small
+	series, moved               int64
+	pairs                       bool
+	points, keptPoints, results atomic.Int64
+	downsampled, disputed       atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 	omitted omission
@@ -75,7 +75,7 @@ func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
 	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
-		LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy}
+		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -142,8 +142,9 @@ type visitor interface {
 type cursor struct {
 	set     *shard.Set
 	index   int
-	read    int // points, in this turn
-	effort  int // of reading pairs, since the worker last looked
+	read    int   // points, in this turn
+	kept    int64 // and those that kept windows stood for
+	effort  int   // of reading pairs, since the worker last looked
 	buffer  model.Labels
 	samples shard.Samples
 	omitted *omission
@@ -349,7 +350,7 @@ func (w *worker) run(ctx context.Context) (err error) {
 // work visits series until it has spent so much effort.
 func (w *worker) work(ctx context.Context, allowed int) error {
 	c := cursors.Get().(*cursor)
-	c.set, c.read, c.omitted = w.set, 0, &w.omitted
+	c.set, c.read, c.kept, c.omitted = w.set, 0, 0, &w.omitted
 	c.samples.Room = w.buffer.room
 	defer func() {
 		c.set, c.omitted = nil, nil
@@ -394,6 +395,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			return err
 		}
 	}
+	w.keptPoints.Add(c.kept)
 	if w.points.Add(int64(c.read)) > w.MaxPoints && w.MaxPoints > 0 {
 		return w.TooManyPoints(w.MaxPoints)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 )
 
@@ -30,10 +31,14 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	if t.Split != (SplitSteps{}) {
 		run.Mask = t.Split.clear
 	}
+	windows := x.openWindows(t, set)
+	if windows != nil {
+		defer windows.Close()
+	}
 	err = x.visitSeries(ctx, set, joining(t, func() (visitor, error) {
 		w, err := run.NewWorker()
 		_, estimator := x.need(t)
-		return &pipelineVisitor{Worker: w, estimator: estimator, task: t, x: x}, err
+		return &pipelineVisitor{Worker: w, estimator: estimator, task: t, x: x, windows: windows}, err
 	}))
 	if err != nil {
 		return nil, err
@@ -48,11 +53,15 @@ type pipelineVisitor struct {
 	x         *execution
 	task      *Task
 	estimator *downsample.Estimator // nil unless downsampled points need one
+	windows   *shard.WindowReader   // nil unless the task is a rule's long window
 	// paid is the memory that it has for decoding one series of histograms.
 	paid int
 }
 
 func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
+	if w.windows.Has(c.index) {
+		return w.visitKept(ctx, c)
+	}
 	s, err := c.series(ctx, w.x, w.task)
 	if err != nil {
 		return 0, err

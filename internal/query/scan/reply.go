@@ -60,6 +60,8 @@ type Work struct {
 	// Downsampled says that some series were read at the resolution of an hour.
 	Downsampled    bool
 	Series, Points int64
+	// KeptPoints did not have to be read, since a rule's kept windows stood for them.
+	KeptPoints int64
 	// Moved is the part of Series that may have been counted in another partition too. See ExceedsSeries.
 	Moved int64
 	// Pairs says that some of the series were written by a pair of senders.
@@ -83,7 +85,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
 		LateHalves: p.Work.LateHalves, Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
-		Unwitnessed:    convert[uint32](p.Work.Unwitnessed),
+		Unwitnessed: convert[uint32](p.Work.Unwitnessed), KeptPoints: p.Work.KeptPoints,
 		FoundWatermark: p.Hold.Found, UnseenWatermark: p.Hold.Unseen, Refusal: []byte(p.Hold.Refusal), Waiting: p.Hold.Waiting, Overdue: p.Hold.Overdue,
 	}
 	for _, r := range p.Recoveries {
@@ -140,7 +142,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 		},
 		Work: Work{
 			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed, LateHalves: m.LateHalves, Unwitnessed: convert[model.Partition](m.Unwitnessed),
-			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
+			Series: m.Series, Points: m.Points, KeptPoints: m.KeptPoints, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},
 	}
 	for _, r := range m.Recoveries {

@@ -52,6 +52,8 @@ type Config struct {
 	Store     *shard.Store
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Pool
+	// Windows is needed for requests that name a Group.
+	Windows *shard.Windows
 	// Guard, if set, runs the requests of other nodes' rules. Those of Self are part of work that it knows already.
 	Guard *crashguard.Guard
 	Self  rpc.NodeID
