@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -27,6 +28,8 @@ type Request struct {
 // batched is a request that a batch has taken on.
 type batched struct {
 	expr *Prepared
+	// plan is that of the expression, or of a guard.
+	plan *plan.Plan
 	span span
 	// place is that of the request, and of its answer.
 	place int
@@ -45,7 +48,7 @@ func (e *Engine) EvaluateBatch(ctx context.Context, id string, requests []Reques
 	if t, ok := e.cfg.Catalog.Tenant(id); ok {
 		keys = t.TagKeys
 	}
-	queries, tasks := chooseBatch(requests, keys)
+	queries, tasks := chooseBatch(requests, keys, &o)
 	if len(queries) == 0 {
 		return none
 	}
@@ -76,17 +79,19 @@ func (e *Engine) EvaluateBatch(ctx context.Context, id string, requests []Reques
 }
 
 // chooseBatch returns the requests that are expected to fit in a batch, and all their scans in order.
-func chooseBatch(requests []Request, keys tenant.TagKeys) (queries []batched, tasks []scan.Task) {
+func chooseBatch(requests []Request, keys tenant.TagKeys, o *Options) (queries []batched, tasks []scan.Task) {
 	room := int64(maxBatchPoints / 2)
 	for i, q := range requests {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()
 		steps := int64(grid.Count)
-		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && !q.Expr.namesAny(keys) && points < room/steps {
+		guard, isDue := q.Expr.shortcut.next(o, s.end)
+		if points := q.Expr.points.Load(); !isDue && q.Expr.isSmall(grid) && !q.Expr.mayBeRewritten() && !q.Expr.namesAny(keys) && points < room/steps {
 			room -= points * steps
 			searches := q.Expr.recording.searches(s)
-			queries = append(queries, batched{expr: q.Expr, span: s, place: i, searches: len(searches)})
-			tasks = append(tasks, tasksOf(q.Expr.plan, grid, s.lookback)...)
+			p := cmp.Or(guard, q.Expr.plan)
+			queries = append(queries, batched{expr: q.Expr, plan: p, span: s, place: i, searches: len(searches)})
+			tasks = append(tasks, tasksOf(p, grid, s.lookback)...)
 			tasks = append(tasks, searches...)
 		}
 	}
@@ -105,7 +110,7 @@ func (p *Prepared) isSmall(g kernel.Grid) bool {
 func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagging [][][]byte, answers []*Answer) error {
 	from := 0
 	for _, q := range queries {
-		to := from + q.expr.plan.Leaves()
+		to := from + q.plan.Leaves()
 		if slices.ContainsFunc(results[to:to+q.searches], isFound) || len(r.samplingsOf(q.expr.ratedMetrics)) > 0 {
 			from = to + q.searches
 			continue
@@ -118,13 +123,16 @@ func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagg
 			}
 		}
 		a := &Answer{}
-		out, err := r.finishPlan(ctx, q.expr.plan, q.span.grid(), q.span.lookback, results[from:to])
+		out, err := r.finishPlan(ctx, q.plan, q.span.grid(), q.span.lookback, results[from:to])
 		if err == nil {
 			err = r.setAnswer(ctx, q.span, out, a)
 		}
-		if err != nil {
+		switch {
+		case q.plan != q.expr.plan && (err != nil || len(out.Rows) > 0):
+			q.expr.shortcut.noteMiss(q.plan, q.span.end)
+		case err != nil:
 			q.expr.points.Store(math.MaxInt64)
-		} else {
+		default:
 			a.Lagging = r.coverage.Lagging
 			answers[q.place] = a
 		}

@@ -20,6 +20,20 @@ import (
 
 // evaluatePlan answers a query without Prometheus's engine.
 func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
+	if !r.evaluateGuard(ctx, p, s, a) {
+		err = r.evaluateWholePlan(ctx, p, s, a)
+		p.shortcut.noteWhole(s.end, err)
+	}
+	if err != nil {
+		p.points.Store(math.MaxInt64)
+		return err
+	}
+	p.points.Store(r.stats.Points)
+	r.stats.Path = a.Stats.Path
+	return nil
+}
+
+func (r *read) evaluateWholePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
 	evaluate := func(variant *plan.Plan) error {
 		if key, ok := r.cacheKey(p, s); ok {
 			return r.evaluateCached(ctx, key, variant, s, a)
@@ -30,16 +44,15 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer)
 	if narrowed := p.plan.Narrowed(r.replicaLabel()); narrowed == nil || r.options.Outlook != nil || r.joinsTags {
 		err = evaluate(p.plan.PushedDown())
 	} else if err = evaluate(narrowed); errors.Is(err, plan.ErrKeysRepeat) || isOverCount(err) {
-		r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved = 0, 0, 0, 0
+		r.forgetCounts()
 		err = evaluate(p.plan.PushedDown())
 	}
-	if err != nil {
-		p.points.Store(math.MaxInt64)
-		return err
-	}
-	p.points.Store(r.stats.Points)
-	r.stats.Path = a.Stats.Path
-	return nil
+	return err
+}
+
+// forgetCounts is for a read that starts over. The limits are for one reading of the series.
+func (r *read) forgetCounts() {
+	r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved = 0, 0, 0, 0
 }
 
 // isOverCount reports whether a narrowed plan may have met a limit only because it has some series or matchers twice.

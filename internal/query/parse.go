@@ -231,6 +231,8 @@ func inWord(c byte) bool {
 type Prepared struct {
 	text string
 	plan *plan.Plan // nil if the expression needs the engine
+	// shortcut is nil unless the plan may have guards.
+	shortcut *shortcut
 	// hasCounterSubquery says that it must be rewritten if it meets deltas.
 	hasCounterSubquery bool
 	// recording is nil unless a rule records samples of some selector, and metDeltas says that it last found deltas there.
@@ -264,6 +266,9 @@ func Prepare(expr string) (*Prepared, error) {
 func PrepareParsed(text string, parsed parser.Expr) *Prepared {
 	p := &Prepared{text: text, plan: plan.New(parsed), hasCounterSubquery: len(counterSubqueries(parsed)) > 0}
 	p.ratedMetrics, p.passesOnPoints = metricsNamedBy(rated(parsed)), len(appendReaching(nil, parsed, keepsTotals())) > 0
+	if p.plan != nil {
+		p.shortcut = newShortcut(text, parsed)
+	}
 	p.isAtStartOrEnd = p.plan == nil && len(atStartOrEnd(parsed)) > 0
 	return p
 }

@@ -141,7 +141,7 @@ func (r *read) evaluateRecorded(ctx context.Context, p *Prepared, s span, a *Ans
 	err = r.evaluatePrepared(ctx, p, s, a)
 	samples := a.Value
 	if err == nil && summed != nil {
-		r.stats.Series, r.stats.Points, r.stats.KeptPoints, r.moved = 0, 0, 0, 0 // The limits are for one reading of the series.
+		r.forgetCounts()
 		err = r.evaluatePrepared(ctx, summed, s, a)
 	}
 	if err == nil {
