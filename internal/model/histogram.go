@@ -157,3 +157,11 @@ func HistogramCount(data []byte) float64 {
 	readNumber(r)
 	return readNumber(r)
 }
+
+// HistogramSchema returns the schema of an encoded histogram.
+func HistogramSchema(data []byte) int32 {
+	r := codec.NewReader(data)
+	r.Version(histogramVersion)
+	r.Byte()
+	return int32(r.Varint())
+}

@@ -8,14 +8,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestALatencyPanelOfDeltasIsComputedOnTheNodes(t *testing.T) {
-	if knownbug.Open(t, "T349", "all points of temporality 1 travel to the engine") {
-		return
-	}
 	const delta, cumulative = 1, 2
 	m, now := team{t, start(t, 1).Nodes[0].URL, "a"}, time.Now()
 	for _, temporality := range []int{cumulative, delta} {

@@ -37,57 +37,103 @@ type columns struct {
 	resets []int32
 	falls  []bool
 
-	// point is the one last decoded, and starts has where the column of each of its buckets begins, if it has these spans.
+	// point is the one last decoded, and starts has where the column of each of its buckets begins, if it has these spans and this schema.
 	point              histogram.FloatHistogram
 	positive, negative []histogram.Span
 	starts             []int
+	schema             int32
+	// placed remembers the columns of buckets by the low bits of their indexes. Deltas have other spans at every point.
+	placed [256]placedBucket
 }
+
+type placedBucket struct{ kind, index, start int32 }
 
 func (c *columns) column(n int) []float64 { return c.cells[n*c.stride:][:len(c.times)] }
 
 // fill decodes the histograms among some points. It is false if a rate of them is more than a rate of each column: if the
 // layout changes, if one is a gauge, or if a count is not that of an ordinary counter.
 func (c *columns) fill(points *chunk.Points) (ok bool, _ error) {
-	// An odd number of cache lines keeps the columns from contending for the same few places in the cache.
-	const perLine = 8
-	c.stride = (len(points.H)/perLine + 1 | 1) * perLine
-	c.times, c.cells, c.starts = c.times[:0], c.cells[:0], c.starts[:0]
-	c.positive, c.negative = c.positive[:0], c.negative[:0]
-	c.reset()
-	for _, kind := range [...]int32{countColumn: countPart, sumColumn: sumPart, zeroColumn: zeroPart} {
-		if _, ok, err := c.startOf(part{kind: kind}); !ok {
-			return false, err
-		}
+	if ok, err := c.begin(len(points.H)); !ok {
+		return false, err
 	}
 	for i, data := range points.H {
 		if data == nil {
 			continue
 		}
-		if err := model.DecodeHistogram(data, &c.point); err != nil {
+		h := &c.point
+		if err := model.DecodeHistogram(data, h); err != nil {
 			return false, err
 		}
-		if value.IsStaleNaN(c.point.Sum) {
+		if value.IsStaleNaN(h.Sum) {
 			continue
 		}
-		if ok, err := c.addPoint(points.T[i]); !ok {
+		if h.CounterResetHint == histogram.GaugeType {
+			return false, nil
+		}
+		if ok, err := c.addPoint(points.T[i], h.Schema); !ok {
 			return false, err
 		}
 	}
 	return c.findResets(), nil
 }
 
-func (c *columns) addPoint(t int64) (ok bool, _ error) {
+// fillWithDeltas is fill for points that are to be added up in one schema. Each is a histogram, and no stale marker. One
+// that is coarser must be in no window, and is taken for empty.
+func (c *columns) fillWithDeltas(points *chunk.Points, schema int32) (ok bool, _ error) {
+	if ok, err := c.begin(len(points.H)); !ok {
+		return false, err
+	}
+	isFraction := func(v float64) bool { return !isCount(v) }
+	for i, data := range points.H {
+		h := &c.point
+		if err := model.DecodeHistogram(data, h); err != nil {
+			return false, err
+		}
+		// Prometheus looks for resets in any other kind. It joins buckets in an order of its own, which fractions would show.
+		if h.CounterResetHint != histogram.GaugeType || h.UsesCustomBuckets() != histogram.IsCustomBucketsSchema(schema) ||
+			(h.Schema > schema && (slices.ContainsFunc(h.PositiveBuckets, isFraction) || slices.ContainsFunc(h.NegativeBuckets, isFraction))) {
+			return false, nil
+		}
+		if h.Schema < schema {
+			*h = histogram.FloatHistogram{Schema: schema, ZeroThreshold: h.ZeroThreshold}
+		}
+		if ok, err := c.addPoint(points.T[i], schema); !ok {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// begin empties the columns, and makes room in them for so many points.
+func (c *columns) begin(points int) (ok bool, _ error) {
+	// An odd number of cache lines keeps the columns from contending for the same few places in the cache.
+	const perLine = 8
+	c.stride = (points/perLine + 1 | 1) * perLine
+	c.times, c.cells, c.starts, c.resets = c.times[:0], c.cells[:0], c.starts[:0], c.resets[:0]
+	c.positive, c.negative = c.positive[:0], c.negative[:0]
+	c.reset()
+	clear(c.placed[:])
+	for _, kind := range [...]int32{countColumn: countPart, sumColumn: sumPart, zeroColumn: zeroPart} {
+		if _, ok, err := c.startOf(part{kind: kind}); !ok {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// addPoint adds the point last decoded, in its own schema or a coarser one.
+func (c *columns) addPoint(t int64, schema int32) (ok bool, _ error) {
 	h := &c.point
 	if len(c.times) == 0 {
-		c.layout.Schema, c.layout.ZeroThreshold, c.layout.CustomValues = h.Schema, h.ZeroThreshold, h.CustomValues
+		c.layout.Schema, c.layout.ZeroThreshold, c.layout.CustomValues = schema, h.ZeroThreshold, h.CustomValues
 	}
 	hasStrayZeros := h.UsesCustomBuckets() && (h.ZeroCount != 0 || h.ZeroThreshold != 0)
-	if h.CounterResetHint == histogram.GaugeType || hasStrayZeros || !haveOneLayout(h, &c.layout) {
+	if l := &c.layout; hasStrayZeros || schema != l.Schema || h.ZeroThreshold != l.ZeroThreshold || !slices.Equal(h.CustomValues, l.CustomValues) {
 		return false, nil
 	}
-	if !slices.Equal(h.PositiveSpans, c.positive) || !slices.Equal(h.NegativeSpans, c.negative) {
+	if h.Schema != c.schema || !slices.Equal(h.PositiveSpans, c.positive) || !slices.Equal(h.NegativeSpans, c.negative) {
 		c.positive, c.negative = append(c.positive[:0], h.PositiveSpans...), append(c.negative[:0], h.NegativeSpans...)
-		c.starts = c.starts[:0]
+		c.starts, c.schema = c.starts[:0], h.Schema
 		if ok, err := c.placeBuckets(negativePart, c.negative); !ok {
 			return false, err
 		}
@@ -98,16 +144,21 @@ func (c *columns) addPoint(t int64) (ok bool, _ error) {
 	if len(c.starts) != len(h.PositiveBuckets)+len(h.NegativeBuckets) {
 		return false, nil
 	}
-	cells := c.cells[len(c.times):]
+	cells, put := c.cells[len(c.times):], scatter
+	if h.Schema != schema {
+		put = scatterAdding
+	}
 	cells[countColumn*c.stride], cells[sumColumn*c.stride], cells[zeroColumn*c.stride] = h.Count, h.Sum, h.ZeroCount
-	scatter(cells, c.starts, h.NegativeBuckets)
-	scatter(cells, c.starts[len(h.NegativeBuckets):], h.PositiveBuckets)
+	put(cells, c.starts, h.NegativeBuckets)
+	put(cells, c.starts[len(h.NegativeBuckets):], h.PositiveBuckets)
 	c.times = append(c.times, t)
 	return true, nil
 }
 
-func haveOneLayout(a, b *histogram.FloatHistogram) bool {
-	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && slices.Equal(a.CustomValues, b.CustomValues)
+func scatterAdding(cells []float64, places []int, counts []float64) {
+	for i, at := range places[:len(counts)] {
+		cells[at] += counts[i]
+	}
 }
 
 func scatter(cells []float64, places []int, counts []float64) {
@@ -120,19 +171,24 @@ func scatter(cells []float64, places []int, counts []float64) {
 func (c *columns) placeBuckets(kind int32, spans []histogram.Span) (ok bool, _ error) {
 	// Prometheus's arithmetic passes over a bucket that lies within the zero bucket, or reaches into it.
 	nearZero := math.Ldexp(math.Log2(c.layout.ZeroThreshold), int(c.layout.Schema)) + 1.001
-	p := part{kind: kind}
+	index, coarser := int32(0), c.schema-c.layout.Schema
 	for _, span := range spans {
-		p.index += span.Offset
+		index += span.Offset
 		for range span.Length {
-			if float64(p.index) < nearZero && !c.clearsZeroBucket(p.index) {
-				return false, nil
+			p := part{kind: kind, index: (index-1)>>coarser + 1}
+			known := &c.placed[uint8(p.index)]
+			if known.kind != kind || known.index != p.index {
+				if float64(p.index) < nearZero && !c.clearsZeroBucket(p.index) {
+					return false, nil
+				}
+				start, ok, err := c.startOf(p)
+				if !ok {
+					return false, err
+				}
+				*known = placedBucket{kind, p.index, int32(start)}
 			}
-			start, ok, err := c.startOf(p)
-			if !ok {
-				return false, err
-			}
-			c.starts = append(c.starts, start)
-			p.index++
+			c.starts = append(c.starts, int(known.start))
+			index++
 		}
 	}
 	return true, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
@@ -29,11 +30,15 @@ type Splitter struct {
 	grow   func(bytes int64) error
 	// onlyTotals leaves out the buckets.
 	onlyTotals bool
+	// OfDeltas says that the points of the next series are changes. It must be no pair.
+	OfDeltas bool
 
 	points  chunk.Points
 	columns columns
 	rates   *kernel.ColumnRates
-	// call is Prometheus's function, for the histograms that columns cannot hold.
+	deltas  deltaSums
+	// call is Prometheus's function, for the histograms that columns cannot hold. Package promengine has taught it to add up
+	// the points of a selector's series that are marked as deltas.
 	call promql.FunctionCall
 	args parser.Expressions
 
@@ -53,7 +58,7 @@ type layout struct {
 
 // NewSplitter returns a Splitter for a rate, an increase or an irate. It tells grow of the memory for its rows.
 func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *Splitter {
-	selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
+	selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond, LabelMatchers: []*labels.Matcher{{}}}
 	return &Splitter{
 		window: w, grid: g, grow: grow, call: promql.FunctionCalls[w.Func],
 		columns: columns{grow: grow}, rates: kernel.NewColumnRates(w),
@@ -109,16 +114,24 @@ func (s *Splitter) evaluate(ctx context.Context, series raw.Series) error {
 	for _, h := range series.Histograms {
 		s.points.AddHistogram(h.T, h.Data)
 	}
+	var points []promql.HPoint
+	bySteps := func(from, to int) (err error) {
+		if points == nil {
+			if points, err = raw.Histograms(series.Samples); err != nil {
+				return err
+			}
+		}
+		return s.bySteps(ctx, from, to, func(minT, maxT int64) ([]promql.HPoint, error) {
+			return points[indexAfter(points, minT-1):indexAfter(points, maxT)], nil
+		})
+	}
+	if s.OfDeltas {
+		return s.sumDeltas(ctx, bySteps)
+	}
 	if ok, err := s.byColumns(ctx, 0, s.grid.Count, &s.points); ok || err != nil {
 		return err
 	}
-	points, err := raw.Histograms(series.Samples)
-	if err != nil {
-		return err
-	}
-	return s.bySteps(ctx, 0, s.grid.Count, func(minT, maxT int64) ([]promql.HPoint, error) {
-		return points[indexAfter(points, minT-1):indexAfter(points, maxT)], nil
-	})
+	return bySteps(0, s.grid.Count)
 }
 
 func (s *Splitter) evaluatePair(ctx context.Context, p *pair.Pair) error {
@@ -176,6 +189,9 @@ func (s *Splitter) byColumns(ctx context.Context, from, to int, points *chunk.Po
 // times, both included, with their hints of counter resets.
 func (s *Splitter) bySteps(ctx context.Context, from, to int, between func(minT, maxT int64) ([]promql.HPoint, error)) (err error) {
 	matrix := make(promql.Matrix, 1)
+	if s.OfDeltas {
+		matrix[0].Metric = labels.FromStrings(model.TemporalityLabel, model.Delta)
+	}
 	var helper promql.EvalNodeHelper
 	for step := from; step < to; step++ {
 		helper.Ts = s.grid.At(step)

@@ -50,13 +50,14 @@ func (p *Pipeline) ignoresValues() bool {
 }
 
 // AddHistogramRates is AddPoints for a series of native histograms, which has no floats but stale markers.
-func (w *Worker) AddHistogramRates(ctx context.Context, series raw.Series, l model.Labels) (effort int, err error) {
+func (w *Worker) AddHistogramRates(ctx context.Context, series raw.Series, isDelta bool, l model.Labels) (effort int, err error) {
 	// One step of all of a histogram's buckets takes about as long as reading so many floats.
 	const effortPerStep = 20
 	if w.splitter == nil {
 		grid, _ := w.run.InputGrid()
 		w.splitter = buckets.NewSplitter(w.run.Window, grid, w.run.memory.Grow)
 	}
+	w.splitter.OfDeltas = isDelta
 	w.effort = effortPerStep * max(len(w.row), len(series.Histograms))
 	w.metric, w.nameless = kernel.SplitMetric(l, w.metric[:0], w.nameless[:0])
 	// The mark keeps this metric apart from one of floats that has the same name.

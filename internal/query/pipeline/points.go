@@ -48,7 +48,7 @@ func (w *Worker) AddPoints(ctx context.Context, p Points, labels func() model.La
 func (w *Worker) AddDeltas(ctx context.Context, p Points, labels func() model.Labels) (effort int, err error) {
 	window := w.run.Window
 	switch {
-	case window.Func == "irate":
+	case window.Func == "irate" && (p.Pair != nil || len(p.T) > 0):
 		return 0, kernel.ErrNeedsEngine
 	case window.Func != "rate" && window.Func != "increase":
 		return w.AddPoints(ctx, p, labels)

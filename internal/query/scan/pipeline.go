@@ -72,12 +72,12 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {
 	points := pipeline.Points{Pair: s.Pair, T: s.T, V: s.V, Skipped: s.Skipped}
 	switch bytes := decodedHistogramBytes(s); {
-	case isDelta && bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
+	case isDelta && s.Pair != nil && bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
 		return 0, kernel.ErrNeedsEngine
 	case isDelta && bytes == 0:
 		return w.AddDeltas(ctx, points, l)
 	case bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
-		return w.addHistogramRates(ctx, s, bytes, l())
+		return w.addHistogramRates(ctx, s, isDelta, bytes, l())
 	case bytes > 0:
 		return w.AddHistograms(ctx, s, l)
 	}
@@ -121,7 +121,7 @@ func hasFloats(s raw.Series) bool {
 	return false
 }
 
-func (w *pipelineVisitor) addHistogramRates(ctx context.Context, s raw.Series, bytes int, l model.Labels) (int, error) {
+func (w *pipelineVisitor) addHistogramRates(ctx context.Context, s raw.Series, isDelta bool, bytes int, l model.Labels) (int, error) {
 	// Decoding cannot pause, so a large series is left to the engine.
 	const maxBytes = 64 << 20
 	if bytes > maxBytes || hasFloats(s) {
@@ -131,5 +131,5 @@ func (w *pipelineVisitor) addHistogramRates(ctx context.Context, s raw.Series, b
 		return 0, err
 	}
 	w.paid = max(w.paid, bytes)
-	return w.AddHistogramRates(ctx, s, l)
+	return w.AddHistogramRates(ctx, s, isDelta, l)
 }
