@@ -206,7 +206,7 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
 			check.Reset(nextCheck(elapsed, r.job.Background) + r.queueingTime)
-			if why, budget, price := r.reasonToHedge(c, f, elapsed-r.queueingTime, silence-r.queueingTime); budget != nil && hedge == nil {
+			if why, budget, price := r.reasonToHedge(c, f, elapsed-r.queueingTime, silence-r.queueingTime); budget != nil && hedge == nil && budget.hasRoom() {
 				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && budget.take(price) {
 					hedgeResult = make(chan Result[R], 1)
 					go func() { hedgeResult <- r.cover(ctx, calls, nil, tried) }()

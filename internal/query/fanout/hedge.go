@@ -104,6 +104,9 @@ func (a *hedgeBudget) earn(calls int) {
 	a.spent = max(0, a.spent-calls)
 }
 
+// hasRoom spares a late call the planning of a hedge at each check, in an overload that has used up the budget.
+func (a *hedgeBudget) hasRoom() bool { return a.take(0) }
+
 func (a *hedgeBudget) take(hedges int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
