@@ -278,3 +278,17 @@ func TestKeptWindowsStayInTheirBudgetAndGoWhenIdle(t *testing.T) {
 		}
 	})
 }
+
+// A merge that began while the retention was lowered may end after it has been raised again.
+func TestKeptWindowsLoseThePointsOfABlockThatIsDropped(t *testing.T) {
+	w, now, next := steadyWindows(t, 1<<30)
+	compactNow(t, w.sh, *now)
+	snapshotNow(t, w.sh)
+	for range 20 {
+		next()
+	}
+	w.retention = time.Minute
+	settleBlocks(t, w.sh, *now)
+	w.retention = 0
+	require.Equal(t, 4, next())
+}
