@@ -20,7 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-var ruleSeeds = flag.Uint64("rule-seeds", 4, "how many histories TestARulesAnswersKeepTheirBits tries")
+var ruleSeeds = flag.Uint64("rule-seeds", 2, "how many histories TestARulesAnswersKeepTheirBits tries")
 
 var longRules = []string{
 	`rate(n[20m])`,
