@@ -155,6 +155,7 @@
 - [Comparing rules with Prometheus's rule manager](rules-against-prometheus.md)
 - [Rules owe the lost time](rules-owe-the-lost-time.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
+- [What do real rules cost?](rules-that-keep-their-windows.md)
 - [Rules that read rules](rules-that-read-rules.md)
 - [The date alone decides nothing for good](running-time.md)
 - [A sandbox for Prometheus's engine](sandbox.md)

@@ -822,7 +822,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T295: 11,000 tenants on one core do not recover from a minute without the load balancer **(open)**](t295-no-recovery-after-a-minutes-outage.md)
 - [T340: two small writes of one tenant crash a majority of the nodes](t340-two-small-writes-crash-most-nodes.md)
 - [T347: streamed remote reads of native histograms keep their cores for minutes, so other tenants' queries fail and their rules stand still](t347-a-remote-read-takes-every-core.md)
-- [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions **(open)**](t349-delta-histograms-take-the-slowest-path.md)
+- [T349: the usual latency panel takes 75 times as long from delta histograms, such as Datadog's distributions](t349-delta-histograms-take-the-slowest-path.md)
 - [T350: two writes of one tenant keep the nodes' cores busy long after their answers, and other tenants' watermarks stop](t350-reading-back-deltas-burns-the-cores.md)
 - [T371: a second dropped burst frees no room, and lifting a drop rule leaves a team at twice `max_series`](t371-drop-rules-and-max-series.md)
 - [T372: a team's limit vanishes, or becomes the administrator's](t372-a-teams-limit-vanishes.md)
