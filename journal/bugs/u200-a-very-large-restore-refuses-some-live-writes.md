@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-While a node of 128 MiB gets back millions of series, about one in a thousand of that tenant's live writes of new series gets 503 for memory, and is sent again. No test shows it yet.
+While a node of 128 MiB gets back millions of series, one or two in a thousand of that tenant's live writes of new series gets 503 for memory, and is sent again. No test shows it yet.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Our first account blamed the lists of `shard.findForgotten`. Profiles of the hea
 | Cause | Fix | Live writes refused for memory |
 |---|---|---|
 | The restore took its half of the pool for writes. Its own buffers then shrank that pool below what it held, and live writes had no share | Backfill counts against them for half of the pool at most. `TestBackfillLeavesRoomForLiveWritesInAPoolThatShrinks` | With three days: 33 of about 4,000, all for this. No later run had one |
-| Sealing listed up to 262,144 series, in 46 MB | A node under 1 GiB cuts a period, and bounds a merge, at one new series for each 4 KiB of its memory | With eight days: 481 in the first eight minutes before, and 6 of about 4,700 in the first seven after |
-| The restore's requests held about 40 MB of buffers, where the pool for writes has 25 MiB | None yet. Smaller requests for a small node would do | Those 6 |
+| Sealing listed up to 262,144 series, in 46 MB | A node under 1 GiB cuts a period, and bounds a merge, at one new series for each 4 KiB of its memory | With eight days: 481 in eight minutes before, and 11 of about 7,300 in ten minutes after |
+| The restore's requests held about 40 MB of buffers, where the pool for writes has 25 MiB | None yet. Smaller requests for a small node would do | Those 11, by a profile at the first |
 
-In the run before the second fix, the restore itself gave up after eight minutes, since the leader kept refusing it for overload.
+In both runs with eight days the restore itself gave up, after 14 of 16 partitions, since a leader kept refusing it for overload. Whether it does so on a quiet machine was not tried.
