@@ -77,11 +77,24 @@ func TestARoundOfTheWatchdogCostsTheSameHoweverManyTenantsAreLate(t *testing.T) 
 			s.replicas.Store(own.replicas.Load())
 			dog := &watchdog{Scheduler: s, verdicts: map[string]*verdict{}}
 			for round := 1; round <= 5; round++ {
-				require.Len(t, dog.watch(t.Context()), min(tenants, round*maxChecks), "each tenant has its turn")
+				require.Len(t, dog.watch(t.Context()), min(tenants, maxChecks+round*maxSwept), "each tenant has its turn")
 				require.EqualValues(t, min(tenants, round*maxChecks), c.explained.Load())
 				time.Sleep(announce.Every)
 			}
 			require.Equal(t, 1, strings.Count(log.String(), "\n"), log.String())
+			toOperator := dog.forOperatorOfCrowd()
+			require.Len(t, toOperator, 1)
+			require.Equal(t, "refused", string(toOperator[0].Alert.Labels.Get("reason")))
+
+			w.fail("agents", false)
+			time.Sleep(announce.Every)
+			told, explained := tenants, c.explained.Load()
+			for range (tenants + maxSwept - 1) / maxSwept {
+				told = len(dog.watch(t.Context()))
+			}
+			require.Zero(t, told)
+			require.Equal(t, explained, c.explained.Load())
+			require.Empty(t, dog.forOperatorOfCrowd())
 		})
 	}
 }
@@ -117,4 +130,28 @@ func TestSlowEarlyPassesLeaveThePlacesOfWindowsFree(t *testing.T) {
 		w.runTo(600)
 		assert.Zero(t, s.passesInOtherTiers.Load())
 	})
+}
+
+// All tenants wait for a partition that has lost its majority, or for a source that is silent, which has its own notice.
+func TestTheOperatorHearsOnceOfACauseThatDelaysManyTenants(t *testing.T) {
+	for trouble, isTold := range map[string]bool{"agents": true, "source": false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a",late="yes"} 0-1000=1`)
+			crowd := newCrowdCatalog(w, 2*manyDelayed, `{name: g, interval: 1m, rules: [{alert: High, expr: load > 5}]}`)
+			for i, n := range w.nodes {
+				n.catalog = crowd
+				w.restart(i)
+			}
+			w.runTo(100)
+			w.fail(trouble, true)
+			w.fail("sender", trouble == "source")
+			pages := w.runTo(480)
+			if !isTold {
+				assert.NotContains(t, pages, "Delayed")
+				return
+			}
+			assert.Equal(t, 1, strings.Count(pages, manyDelayedAlert+`{reason="refused"`), pages)
+		})
+	}
 }

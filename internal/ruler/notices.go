@@ -35,6 +35,8 @@ const (
 	latestUrgentNotice = 2 * time.Minute
 	// outlooksAtOnce keeps the messages small, since they share a connection with heartbeats.
 	outlooksAtOnce = 500
+	// maxNoticed bounds the tenants whose notices are made in one round. More take turns.
+	maxNoticed     = 2000
 	maxNamesListed = 100
 	// maxRuleNotices bounds the rules of a tenant that get a notice of their own. The rest share those of their labels.
 	maxRuleNotices = 100
@@ -63,6 +65,18 @@ type herald struct {
 	final map[string]bool
 	// open has the notices that have yet to be resolved, by tenant.
 	open map[string][]notify.Alert
+	// last is the tenant whose turn came last.
+	last string
+}
+
+// takeTurns returns those of some sorted tenants whose turn it is. The notices of the others stay as they are.
+func (h *herald) takeTurns(ids []string) []string {
+	if len(ids) > maxNoticed {
+		next, _ := slices.BinarySearch(ids, h.last+"\x00")
+		ids = slices.Concat(ids[next:], ids[:next])[:maxNoticed]
+		h.last = ids[maxNoticed-1]
+	}
+	return ids
 }
 
 type noticeKey struct{ tenant, labels string }
@@ -96,12 +110,12 @@ func (s *Scheduler) sendNotices(ctx context.Context) {
 
 // composeNotices does so for the tenants that have a notice open, or from which this node has kept a page.
 func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
-	own := s.unpaged.byTenant()
+	own := s.unpaged.owners()
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(own)), maps.Keys(h.open))
 	slices.Sort(ids)
 	h.notices, h.roles, h.final = nil, map[noticeKey]announce.Role{}, map[string]bool{}
 	var tenants []*tenant.Tenant
-	for _, id := range slices.Compact(ids) {
+	for _, id := range h.takeTurns(slices.Compact(ids)) {
 		if t, exists := s.cfg.Catalog.Tenant(id); exists {
 			tenants = append(tenants, t)
 		} else {
@@ -121,7 +135,7 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 			h.final[t.ID] = len(outlooks[i].Waits) == 0
 			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present(), !s.cfg.writesV10()) {
 				h.roles[noticeKey{t.ID, string(a.Labels)}] = role
-				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID].owner, Alert: a})
+				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID], Alert: a})
 			}
 		}
 	}

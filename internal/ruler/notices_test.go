@@ -244,9 +244,16 @@ func TestARoundOfNoticesForAllTenantsAsksEachNodeOnce(t *testing.T) {
 			return nil, nil
 		})
 		h := &herald{}
-		s.composeNotices(t.Context(), h)
-		assert.Len(t, h.notices, tenants)
-		assert.EqualValues(t, 1, calls.Load())
+		told := map[string]bool{}
+		for round := 1; round <= tenants/maxNoticed; round++ {
+			s.composeNotices(t.Context(), h)
+			assert.Len(t, h.notices, maxNoticed)
+			assert.EqualValues(t, round, calls.Load())
+			for _, n := range h.notices {
+				told[n.Tenant] = true
+			}
+		}
+		assert.Len(t, told, tenants)
 	})
 }
 

@@ -25,6 +25,22 @@ const longestUnseen = 5000
 // readingsPerSecond is how many held tenants are looked at each second. More take turns, each within longestUnseen.
 const readingsPerSecond = 1500
 
+// repeatsPerSecond bounds the outlooks of tenants whose last one was held and had not moved. Each still has one in outlookEvery,
+// which is about what it takes in health, and one as soon as its owner partition lets it go.
+const repeatsPerSecond = 250
+
+// mayRepeat reports whether there is room to ask for a tenant's outlook, and takes it.
+func (s *Scheduler) mayRepeat(l *tenantQueue, now time.Duration) bool {
+	if !l.stands {
+		return true
+	}
+	if second := now.Truncate(time.Second); second != s.repeatsAt {
+		s.repeatsAt, s.repeats = second, 0
+	}
+	s.repeats++
+	return s.repeats <= repeatsPerSecond
+}
+
 // followWatermarks asks for the outlooks that may make a job ready.
 func (s *Scheduler) followWatermarks(ctx context.Context) {
 	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
@@ -112,10 +128,12 @@ func (s *Scheduler) needsOutlook(l *tenantQueue, now time.Duration) bool {
 	own := j.owner.Outlook(t)
 	l.outages = l.outages.with(own.OwnFailures())
 	mayPass := func(j *job) bool { return j.due < own.Limit && j.work.early.mayBeDue(&own, now) }
-	if own.Tenant > j.due || (moved && slices.ContainsFunc(l.waiting, mayPass)) {
+	isLetGo := own.Tenant > j.due && !l.passedOwner
+	l.passedOwner = own.Tenant > j.due
+	if isLetGo || ((l.passedOwner || (moved && slices.ContainsFunc(l.waiting, mayPass))) && s.mayRepeat(l, now)) {
 		return true
 	}
-	if own.Held() && len(s.tenants) > readingsPerSecond {
+	if (own.Held() || l.stands) && len(s.tenants) > readingsPerSecond {
 		// The tenants that one failure holds must not all be looked at in the same second. Their dues are spread evenly.
 		round := min(int64(len(s.tenants))*1000/readingsPerSecond, longestUnseen)
 		l.rest(j.owner, round-(clock-j.due)%round)

@@ -20,10 +20,10 @@ type crowd struct {
 	Catalog
 	Watermarks
 	Processors
-	overloaded       bool
-	tenant           *tenant.Tenant
-	clock, heldAt    int64
-	lookUps, reading int
+	overloaded, heldElsewhere bool
+	tenant                    *tenant.Tenant
+	clock, heldAt             int64
+	lookUps, reading          int
 }
 
 func (c *crowd) Overloaded() bool { return c.overloaded }
@@ -70,6 +70,10 @@ func newCrowd(t *testing.T) (*crowd, func(seconds int) (asked int)) {
 		for _, l := range s.tenants {
 			if l.asking {
 				asked++
+			}
+			if c.heldElsewhere && l.asking {
+				l.asking = false
+				l.setOutlook(watermark.Outlook{Tenant: crowdsFirstWindow, Limit: c.clock}, s.cfg.Clock.Mono())
 			}
 			if c.heldAt != never { // The ruler has learnt of the hold.
 				l.asking, l.outlook = false, watermark.Outlook{Tenant: c.heldAt, Limit: c.clock}
@@ -139,4 +143,19 @@ func TestAJobThatIsDroppedWhileCatchingUpPutsNoTenantToRest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each tenant's owner partition is on time, so only its outlook shows whether another still holds it.
+func TestTenantsThatAnotherPartitionHoldsAreAskedAboutWithinABudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, pass := newCrowd(t)
+		c.clock, c.heldElsewhere = c.clock+30_000, true
+		pass(1)
+		pass(1)
+		asked := 0
+		for range 20 {
+			asked += pass(1)
+		}
+		assert.InDelta(t, 20*repeatsPerSecond, asked, repeatsPerSecond)
+	})
 }

@@ -95,6 +95,9 @@ type tenantQueue struct {
 	catchingUp          *job
 	askedAt, advancedAt time.Duration
 	asking, unreachable bool
+	// stands says that the outlook is held, and no further than the one before. passedOwner says that the owner partition's own
+	// had passed the first job at the last look.
+	stands, passedOwner bool
 	// nextTurn is no later than the turnAt of any job that is ready in a later tier.
 	nextTurn int64
 }
@@ -103,6 +106,7 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 	if o.Tenant < l.outlook.Tenant {
 		return
 	}
+	l.stands = o.Held() && o.Tenant == l.outlook.Tenant
 	if o.Tenant > l.outlook.Tenant {
 		l.advancedAt = now
 	}

@@ -51,6 +51,9 @@ type Scheduler struct {
 	clockResets int
 	// followedAt is when the watermarks were last looked at.
 	followedAt time.Duration
+	// repeats counts the outlooks that mayRepeat was asked for in the second that began at repeatsAt.
+	repeats   int
+	repeatsAt time.Duration
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	unadmitted     [tiers]atomic.Int64

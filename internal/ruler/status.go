@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // slack is how long after its lateness a healthy window may take before it is said to wait.
@@ -83,6 +84,12 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 		defer cancel()
 		return s.cfg.Marks.Explain(ctx, t)
 	})
+	return s.describeBy(t, sources, answers, now, explain)
+}
+
+func (s *Scheduler) describeBy(
+	t *tenant.Tenant, sources []*catalog.RuleGroup, answers map[uint64]progress, now int64, explain func() (int64, []heartbeat.Cause),
+) []GroupStatus {
 	statuses := make([]GroupStatus, len(sources))
 	for i, source := range sources {
 		p, known := answers[source.Created]

@@ -51,19 +51,30 @@ func (b *unpagedBook) set(tenant string, job uint64, u unpaged) {
 	b.entries[tenant][job] = u
 }
 
-// byTenant returns each tenant's entries as one.
-func (b *unpagedBook) byTenant() map[string]unpaged {
+// owners returns the tenants that have entries, each with the partition of one of its groups.
+func (b *unpagedBook) owners() map[string]model.Partition {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	all := map[string]unpaged{}
+	owners := make(map[string]model.Partition, len(b.entries))
 	for tenant, jobs := range b.entries {
-		var sum unpaged
-		for _, job := range slices.Sorted(maps.Keys(jobs)) {
-			sum.add(jobs[job])
+		var last uint64
+		for job := range jobs {
+			last = max(last, job)
 		}
-		all[tenant] = sum
+		owners[tenant] = jobs[last].owner
 	}
-	return all
+	return owners
+}
+
+// of returns a tenant's entries as one.
+func (b *unpagedBook) of(tenant string) (sum unpaged, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	jobs := b.entries[tenant]
+	for _, job := range slices.Sorted(maps.Keys(jobs)) {
+		sum.add(jobs[job])
+	}
+	return sum, len(jobs) > 0
 }
 
 // noteWithheld is called while senders are awaited. If no rule is withheld, an entry without a name has the wait
@@ -80,10 +91,9 @@ func (s *Scheduler) withholdNothing(j *job) {
 }
 
 func (s *Scheduler) serveUnpaged(_ context.Context, _ rpc.NodeID, tenants []string) (map[string]unpaged, error) {
-	all := s.unpaged.byTenant()
 	answer := map[string]unpaged{}
 	for _, id := range tenants {
-		if u, ok := all[id]; ok {
+		if u, ok := s.unpaged.of(id); ok {
 			answer[id] = u
 		}
 	}

@@ -42,6 +42,9 @@ type watchdog struct {
 	askAt    time.Duration
 	// crowded says that so many tenants are suspects that none is logged.
 	crowded bool
+	// reason is that for which most of so many delayed tenants wait, or empty. See watchdog_crowd.go.
+	reason  string
+	delayed int
 }
 
 // A verdict is what the latest check of a tenant found.
@@ -59,6 +62,10 @@ type verdict struct {
 	graceEnds time.Duration
 	// raised says that the announcer still has the alert. The checks go on until it is resolved, since another delay may begin first.
 	raised bool
+	// checked says that there has been a check, and reason is that of its notice. sweptAt is the time of the last sweep.
+	checked bool
+	reason  string
+	sweptAt time.Duration
 }
 
 func (w *watchdog) run(ctx context.Context) {
@@ -78,9 +85,16 @@ func (w *watchdog) run(ctx context.Context) {
 	announce.KeepInLogs(announcer, delayedAlert, w.cfg.Replicas)
 	speaksForItself := func(announce.Notice) announce.Role { return announce.Speaker }
 	toOperator := announce.New(w.cfg.Notifier, w.cfg.Clock, speaksForItself)
+	ofCrowd := announce.New(w.cfg.Notifier, w.cfg.Clock, func(n announce.Notice) announce.Role {
+		if string(n.Alert.Labels.Get("reason")) == w.reason {
+			return announce.Speaker
+		}
+		return announce.Blind
+	})
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
 			toOperator.Announce(ctx, w.present(), w.forOperator())
+			ofCrowd.Announce(ctx, w.present(), w.forOperatorOfCrowd())
 			announcer.Announce(ctx, w.present(), notices)
 		}
 	}
@@ -109,6 +123,8 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 		checks.Go(func() { w.check(ctx, id, v, hasMajority) })
 	}
 	checks.Wait()
+	w.reason, w.delayed = w.commonReason(suspects)
+	w.sweep(ctx, suspects)
 	for id, v := range w.verdicts {
 		switch {
 		case v.notice != nil:
@@ -141,7 +157,14 @@ func (w *watchdog) suspects(ctx context.Context) (suspects map[string]bool) {
 			if source.Superseded() && len(lanes) < 2 {
 				continue
 			}
-			age := behind(source, progressOf(source.Created, rulestate.Whole(lanes)), now)
+			var p progress
+			if g := rulestate.Whole(lanes); g != nil {
+				p.Next, p.Delay = g.Next, g.Delay
+			}
+			if !leading && p.Next > now-tooLong.Milliseconds() {
+				continue
+			}
+			age := behind(source, p, now)
 			if age > tooLong {
 				overdue[owner] = append(overdue[owner], overdueGroup{source, age})
 			}
@@ -194,14 +217,13 @@ func (w *watchdog) dropReplaying(ctx context.Context, overdue map[model.Partitio
 // replica that merely lags raises nothing, and none resolves what another still sees.
 func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority func() bool) {
 	wasLate := v.notice != nil || v.unknown
-	v.notice = nil
+	v.notice, v.checked, v.reason = nil, true, ""
 	v.unknown, v.cutOff = false, false
 	t, ok := w.cfg.Catalog.Tenant(id)
 	if !ok {
 		return
 	}
 	now := w.present()
-	limit := tooLong + t.Settings.Lateness()
 	late, unknown := w.lateGroups(ctx, t, now)
 	if len(late) > 0 && !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
 		if !hasMajority() {
@@ -220,12 +242,23 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 		return
 	}
 
-	worst := slices.MaxFunc(late, func(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) })
+	worst := slices.MaxFunc(late, byDelay)
 	if !wasLate && !w.crowded {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
-	v.notice = &announce.Notice{Tenant: id, Partition: worst.Source.Owner}
-	v.notice.Alert = notify.Alert{
+	v.notice, v.reason = delayedNotice(t, late, now), worst.Wait.Reason
+	if v.reason == WaitWatermark {
+		if _, causes := worst.explain(); len(causes) > 0 {
+			v.reason = string(causes[0].Reason)
+		}
+	}
+}
+
+func byDelay(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) }
+
+func delayedNotice(t *tenant.Tenant, late []GroupStatus, now int64) *announce.Notice {
+	worst := slices.MaxFunc(late, byDelay)
+	return &announce.Notice{Tenant: t.ID, Partition: worst.Source.Owner, Alert: notify.Alert{
 		Labels: model.FromStrings("alertname", delayedAlert, "severity", "critical"),
 		Annotations: model.FromStrings(
 			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. Their alerts will be late.",
@@ -233,20 +266,15 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict, hasMajority
 			"cause", worst.Wait.Error(),
 			"remedy", remedy(worst, late),
 		),
-		StartsAt: now - (worst.Behind - limit).Milliseconds(), AboutOutage: true,
-	}
+		StartsAt: now - (worst.Behind - tooLong - t.Settings.Lateness()).Milliseconds(), AboutOutage: true,
+	}}
 }
 
-// watched returns the statuses of a tenant's groups, with the deleted groups in which some rules are still behind.
-func (w *watchdog) watched(ctx context.Context, tenant string, now int64) []GroupStatus {
+// newestRevisions returns one for each of a tenant's groups, also the deleted ones.
+func (w *watchdog) newestRevisions(tenant string) []*catalog.RuleGroup {
 	listed := w.cfg.Catalog.RuleRevisions(tenant)
 	groups := byGroup(listed)
-	newest := slices.DeleteFunc(slices.Clone(listed), func(g *catalog.RuleGroup) bool {
-		return g != groups[g.Created].newest()
-	})
-	return slices.DeleteFunc(w.status(ctx, newest, now), func(g GroupStatus) bool {
-		return g.Source.Superseded() && len(g.Lanes) == 0
-	})
+	return slices.DeleteFunc(slices.Clone(listed), func(g *catalog.RuleGroup) bool { return g != groups[g.Created].newest() })
 }
 
 // remedy says what would end the worst delay. A group that waits for another needs what that one does.
@@ -264,8 +292,13 @@ func remedy(worst GroupStatus, late []GroupStatus) string {
 
 // lateGroups returns a tenant's groups that have waited too long, and whether no replica has answered for some group.
 func (w *watchdog) lateGroups(ctx context.Context, t *tenant.Tenant, now int64) (late []GroupStatus, unknown bool) {
+	return w.lateAmong(t, w.status(ctx, w.newestRevisions(t.ID), now))
+}
+
+// lateAmong is lateGroups for their statuses. A deleted group counts while some of its rules are still behind.
+func (w *watchdog) lateAmong(t *tenant.Tenant, statuses []GroupStatus) (late []GroupStatus, unknown bool) {
 	limit := tooLong + t.Settings.Lateness()
-	statuses := w.watched(ctx, t.ID, now)
+	statuses = slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Source.Superseded() && len(g.Lanes) == 0 })
 	for i, g := range statuses {
 		if !g.Known {
 			// Its next window was the tenant's lateness behind already.

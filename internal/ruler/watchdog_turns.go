@@ -8,7 +8,7 @@ import (
 
 // A check asks every replica of a tenant's partitions why it is late, and in an overload all tenants are. So a round makes a
 // fixed number of checks, whatever the number of suspects, and the tenants take turns. That can make TidemarkAlertsDelayed
-// later, by 80 s for each thousand late tenants whose groups a node leads. It is never sent without a check.
+// later, by 80 s for each thousand late tenants whose groups a node leads, or by 10 s if they share a cause: see watchdog_crowd.go.
 
 // manyDelayed is the number of suspects from which the log has one line for all.
 const manyDelayed = 100
