@@ -21,8 +21,6 @@ const (
 	earlyRetry = 2500 * time.Millisecond
 	// earlyRest bounds what such retries cost: a group rests so many times as long as its last pass took.
 	earlyRest = 20
-	// longCatchUp is how far behind its early passes a group must be for them to go on while it catches up.
-	longCatchUp = 3 * time.Minute
 )
 
 // earlyWork is what a job remembers of its early passes, to know when another is worth running.
@@ -36,15 +34,6 @@ type earlyWork struct {
 	asleep bool
 	// restedAt is the monotonic time at which the group has rested from its last pass.
 	restedAt time.Duration
-}
-
-// farBehind reports whether a group whose next window is due at the given time is far behind its early passes.
-func (w *earlyWork) farBehind(due int64) bool { return due < w.limitDue-longCatchUp.Milliseconds() }
-
-// goesFirst reports whether an early pass for a new window should go before the old ones that a long hold has left. They
-// may take minutes to evaluate, and the alerts that were on time throughout the hold would be late only now.
-func (w *earlyWork) goesFirst(due int64, o *watermark.Outlook, now time.Duration) bool {
-	return w.farBehind(due) && o.Limit > w.limitDue && now >= w.restedAt
 }
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.

@@ -5,12 +5,17 @@ package ruler
 // under way: in their own tier, and as many again in the others, whose places are for windows.
 const maxEarlyPasses = 64
 
-// places is how many steps of the tier may be under way on a node.
-func (t tier) places() int {
+// placesOf is how many steps of the tier may be under way on a node.
+func placesOf(t tier) int {
 	if t == early {
 		return maxEarlyPasses
 	}
 	return maxRunning
+}
+
+// hasRoomToPassEarly reports what mayPassEarly would, but takes no place.
+func (s *step) hasRoomToPassEarly() bool {
+	return s.tier == early || s.hasPassPlace || s.passesInOtherTiers.Load() < maxEarlyPasses
 }
 
 // mayPassEarly reports whether the step has a place for an early pass, which it then keeps until it ends.

@@ -2,9 +2,9 @@ package ruler
 
 import (
 	"container/heap"
-	"math"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/ruler/plan"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/scheduler/indexheap"
@@ -13,7 +13,7 @@ import (
 )
 
 // immediately is the due of work that waits for no watermark.
-const immediately = math.MinInt64
+const immediately = plan.Immediately
 
 // watermarkStep is how far a healthy watermark moves at a time.
 const watermarkStep = time.Second
@@ -51,16 +51,9 @@ func (j *job) MoveTo(index int)       { j.index = index }
 
 type jobHeap = indexheap.Heap[*job]
 
-// A tier is a kind of step. Each has its own places and its own round of the tenants, because a full node makes the
-// later tiers wait for admission, and they must not hold up the first meanwhile.
-type tier uint8
+type tier = plan.Tier
 
-const (
-	current tier = iota // a current window, or whatever else is not one of the others
-	early               // an early pass
-	old                 // the windows of a group that is catching up
-	tiers
-)
+const current, early, old, tiers = plan.Current, plan.Early, plan.Old, plan.Tiers
 
 // A tenantQueue is one tenant's jobs on this node, earliest first. They share a
 // watermark, so a tick has to look only at the first.
@@ -129,10 +122,10 @@ func (l *tenantQueue) mayStart(t tier) bool {
 
 // tierOf returns the tier of a window, given the time that the watermark had to pass for it.
 func tierOf(due int64, g *rules.Group, o *watermark.Outlook) tier {
-	if due != immediately && g != nil && classOf(due, g, o) == scheduler.OldWindow {
-		return old
+	if g == nil {
+		return current
 	}
-	return current
+	return plan.TierOf(due, g.Interval, o)
 }
 
 func classOf(due int64, g *rules.Group, o *watermark.Outlook) scheduler.Class {

@@ -130,49 +130,6 @@ func (s *step) laterGroups(yield func(*rules.Group) bool) {
 	}
 }
 
-// givesWay reports whether the step's revision has no more windows to evaluate, and what the watermark must pass before the next takes over.
-//
-// A group that loses a recording rule waits for the first window of any other that records the metric. Only then is it
-// known which of its series go on, since the rule may be put into the other group a moment later, or edited again.
-//
-// A revision that waits for longer than its successors keeps only the windows that were due when it ended. Otherwise nothing could
-// take back an offset of a year.
-func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
-	end, next := s.source.EndedAt, state.Next
-	if s.work.succession.WaitsLess {
-		next += s.wait()
-	}
-	if s.work.succession.PinsEarlier {
-		next = max(next, s.work.group.Pinned)
-	}
-	unrecorded := rules.MetricsIn(state.Members, s.work.succession.Unrecorded)
-	switch {
-	case !s.source.Superseded() || state.Revision != s.source.Revision:
-		return 0, false
-	case s.work.succession.OnlyAddsAlerts, end > s.Now()+farAhead.Milliseconds():
-		return immediately, true
-	case next < end:
-		return 0, false
-	case len(unrecorded) == 0:
-		return immediately, true
-	case s.owner.Rules().Ahead(s.lane) == nil && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return len(r.Outputs) > 0 }):
-		return end, true // It has no series to hand over.
-	}
-	return s.tenantGroups.graph().HandedOverBy(s.id, unrecorded, end, s.tenantGroups.changedAt), true
-}
-
-// handoverIsFarOff reports whether a main lane waits only for a slow group's first window. All the groups that read it wait
-// as a whole, so it may be behind for no longer than between two usual windows.
-func (s *step) handoverIsFarOff(state *rulestate.Group) bool {
-	due, ok := s.givesWay(state)
-	return ok && state.IsMain() && due > s.source.EndedAt+rules.DefaultInterval.Milliseconds() && s.owner.Rules().Ahead(s.lane) == nil
-}
-
-func (s *step) mayGiveWay(state *rulestate.Group) bool {
-	due, ok := s.givesWay(state)
-	return ok && due < s.outlook.Tenant
-}
-
 // giveWay moves the group on to its next revision, or ends it if there is none. The series that have moved to
 // other groups are ended first, since their readers go on as soon as the rule state has changed.
 func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/plan"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -301,7 +302,7 @@ func (s *Scheduler) markRunnable(l *tenantQueue) {
 // doesn't stand before another's.
 func (s *Scheduler) dispatch(ctx context.Context) {
 	for t := range tiers {
-		for s.running[t] < t.places() && len(s.rounds[t]) > 0 && (t == current || s.unadmitted[t].Load() < maxUnadmitted) {
+		for s.running[t] < placesOf(t) && len(s.rounds[t]) > 0 && (t == current || s.unadmitted[t].Load() < maxUnadmitted) {
 			l := s.rounds[t][0]
 			s.rounds[t] = s.rounds[t][1:]
 			l.inRound[t] = false
@@ -378,7 +379,7 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state())})
 		j.backoff = 0
 		l.enqueue(j, due)
-		if due < l.outlook.Tenant && j.work.early.farBehind(due) {
+		if due < l.outlook.Tenant && plan.IsFarBehind(due, j.work.early.limitDue) {
 			l.catchingUp = j
 		}
 		if st.streak.batch != nil && due < l.outlook.Tenant {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/plan"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -22,7 +23,7 @@ import (
 )
 
 // farAhead is how far in the future a rule must have been added for the date to have been wrong.
-const farAhead = time.Minute
+const farAhead = plan.FarAhead
 
 const (
 	// maxBatchWindows bounds the windows that a group reads at once when it is behind.
@@ -147,66 +148,6 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	return due, cmp.Or(err, s.logOutages(ctx), s.releaseHeld(ctx))
 }
 
-// advance does what the group's state calls for. That is nil for a new group.
-func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, err error) {
-	switch {
-	case state != nil && s.inFuture(state):
-		err = s.rewind(ctx, state)
-		if err == nil {
-			s.work.early = earlyWork{}
-			s.streak = streak{}
-			return immediately, nil
-		}
-	case state == nil || state.Revision < s.source.Revision:
-		err = s.define(ctx, state)
-	case s.mayGiveWay(state):
-		return immediately, s.giveWay(ctx, state)
-	case s.handoverIsFarOff(state):
-		s.streak = streak{}
-		return immediately, s.commit(ctx, s.work.group.LeaveMetricsBehind(state, s.work.succession.Unrecorded))
-	case state.Revision == s.source.Revision && s.afterOldDate(state) != 0:
-		err = s.resume(ctx, state, s.afterOldDate(state))
-	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
-		// The watermark has yet to follow a leap of the date, which may be a mistake. An early pass through those years would not end.
-	case state.Revision == s.source.Revision && s.tier < s.neededTier(state):
-		s.yieldsTo = s.neededTier(state)
-	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()) && s.mayPassEarly():
-		s.evaluateEarly(ctx, state)
-	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
-		err = s.evaluate(ctx, state)
-		if err != nil && s.stalled {
-			s.evaluateAround(ctx, state)
-		}
-	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Limit && s.outlook.Held():
-		s.evaluateEarly(ctx, state)
-	}
-	if err != nil {
-		return 0, err
-	}
-	state = s.state()
-	if state == nil || state.Revision != s.source.Revision {
-		return 0, catalogBehind()
-	}
-	// Results that were read for other members may be from before their input was written.
-	regrouped := state.Members.Sum() != s.work.members
-	if regrouped || !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
-		s.streak = streak{}
-	}
-	return s.due(state), nil
-}
-
-// neededTier returns the tier of the group's next evaluation.
-func (s *step) neededTier(state *rulestate.Group) tier {
-	switch due := s.due(state); {
-	case s.hasTurn && (due < s.outlook.Tenant || s.mayPassEarly()):
-	case due < s.outlook.Tenant:
-		return tierOf(due, s.work.group, &s.outlook)
-	case due < s.outlook.Limit && s.outlook.Held():
-		return early
-	}
-	return current
-}
-
 func (s *step) admit(ctx context.Context, class scheduler.Class) (leave func(), err error) {
 	defer s.noteAdmitted()
 	if s.hasTurn {
@@ -229,20 +170,6 @@ func (s *step) noteAdmitted() {
 }
 
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
-
-// due is the time that the watermark must pass before the group's next window is evaluated, or its revision gives way.
-func (s *step) due(state *rulestate.Group) int64 {
-	if s.handoverIsFarOff(state) {
-		return immediately
-	}
-	if due, ok := s.givesWay(state); ok {
-		return due
-	}
-	if s.work.confirm.isAt(state) && !s.work.hasBeenJoined(state) {
-		return s.work.confirm.retryAt
-	}
-	return max(s.work.group.Pinned, state.Next+s.wait())
-}
 
 func (s *step) wait() int64 { return s.work.group.Wait(s.tenant.Settings.Lateness()) }
 
@@ -337,15 +264,10 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 		}
 		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external(), policy)
 	}
-	s.work.window.SetSuccession(s.work.succession.Succession)
-	s.work.window.SetCorrector(s)
-	s.work.window.SetSeams(s.seams())
-	s.work.window.SetExpiry(s.expiry())
-	s.work.window.SetGivenUp(s.outlook.GivenUp)
-	s.work.window.SetHoles(s.holes())
-	s.work.window.SetConfirmation(s.confirmation())
-	s.work.window.SetLags(s.lags(state, state.Next))
-	s.work.window.SetBeginnings(s.beginnings(state, false))
+	s.work.window.Inputs = rules.Inputs{
+		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
+		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
+	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
 	}

@@ -302,6 +302,3 @@ func (g *Graph) InputsBegin(changedAt func(group uint64) int64) func(reader uint
 		return find(reader)
 	}
 }
-
-// SetBeginnings must be called before each Run, if some of the group's inputs may not have begun.
-func (w *Window) SetBeginnings(b *Beginnings) { w.beginnings = b }

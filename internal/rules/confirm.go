@@ -359,23 +359,20 @@ func sharedLabels(changes []alertChange) (shared model.Labels) {
 	return shared
 }
 
-// SetConfirmation must be called before each Run.
-func (w *Window) SetConfirmation(c Confirmation) { w.confirmation = c }
-
 // confirmedBreaches turns an alerting rule's result into its breaches. It fails with an *Unconfirmed if the rule must wait.
 func (w *Window) confirmedBreaches(
 	ctx context.Context, store Store, r *Rule, before rulestate.Rule, vector promql.Vector,
 ) (map[string]rulestate.Alert, overflow, error) {
 	at := w.state.Next
 	breaches, over, err := w.breachesOf(ctx, store, r, before, vector)
-	if err != nil || len(breaches)+len(before.Alerts) == 0 || w.confirmation.Span == 0 {
+	if err != nil || len(breaches)+len(before.Alerts) == 0 || w.Confirmation.Span == 0 {
 		return breaches, over, err
 	}
 	changes := r.changesOf(breaches, before, at)
 	if len(changes) == 0 {
 		return breaches, over, nil
 	}
-	c := w.confirmation.confirmer(store, w.state.GroupID(), r, at)
+	c := w.Confirmation.confirmer(store, w.state.GroupID(), r, at)
 	if err := c.awaitAll(ctx, at, changes); err != nil {
 		return nil, over, err
 	}

@@ -66,15 +66,12 @@ type Corrector interface {
 	GiveLastTry(r *Rule) bool
 }
 
-// SetCorrector must be called if the succession has Corrections.
-func (w *Window) SetCorrector(c Corrector) { w.corrector = c }
-
 // queryOrCorrect is query for a recorder. If the rule would owe the window, its correction is tried.
 func (w *Window) queryOrCorrect(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	owes := func(err error) bool { return w.policy.owes(err, true) && !errors.Is(err, ErrUnreadable) }
 	vector, err := w.queryRecorder(ctx, store, r)
-	correction := w.succession.Corrections[r.Key]
-	if correction == nil || !owes(r.checkSize(vector, err)) || !w.corrector.Correctable(r) {
+	correction := w.Succession.Corrections[r.Key]
+	if correction == nil || !owes(r.checkSize(vector, err)) || !w.Corrector.Correctable(r) {
 		return vector, err
 	}
 	corrected, failure := instant(ctx, store, correction, w.state.Next)
@@ -82,7 +79,7 @@ func (w *Window) queryOrCorrect(ctx context.Context, store Store, r *Rule) (prom
 		return vector, err
 	}
 	// The new expression may work only because a fault has passed.
-	if w.corrector.GiveLastTry(r) {
+	if w.Corrector.GiveLastTry(r) {
 		if vector, err := instant(ctx, store, r.Expr, w.state.Next); !owes(r.checkSize(vector, err)) {
 			return vector, err
 		}

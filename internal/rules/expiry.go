@@ -46,9 +46,6 @@ func stillFiring(alerts map[string]rulestate.Alert) map[string]rulestate.Alert {
 	return firing
 }
 
-// SetExpiry tells the window whether it has waited too long.
-func (w *Window) SetExpiry(x Expiry) { w.expiry = x }
-
 // passOver is apply for an expired window.
 func (r *Rule) passOver(before rulestate.Rule, out *output) rulestate.Change {
 	change := rulestate.Change{Rule: r.Key}

@@ -38,9 +38,6 @@ func withGivenUpNote(annotations model.Labels, note string) model.Labels {
 	return model.FromPrometheus(labels.NewBuilder(annotations.Prometheus()).Set(givenUpAnnotation, note).Labels())
 }
 
-// SetGivenUp tells the window of the waits that have ended without their data.
-func (w *Window) SetGivenUp(waits []watermark.Wait) { w.givenUp = waits }
-
 // noteGivenUp annotates the breaches that start to fire in this window. An alert that has paged keeps the note that it
 // had.
 func (w *Window) noteGivenUp(r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule) {
@@ -54,7 +51,7 @@ func (w *Window) noteGivenUp(r *Rule, breaches map[string]rulestate.Alert, befor
 		case old.Firing():
 			note = string(old.Annotations.Get(givenUpAnnotation))
 		case fired.FiredAt-fired.ActiveAt >= r.For.Milliseconds():
-			note = givenUpNote(w.givenUp, fired)
+			note = givenUpNote(w.GivenUp, fired)
 		}
 		a.Annotations = withGivenUpNote(a.Annotations, note)
 		breaches[key] = a

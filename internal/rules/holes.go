@@ -344,13 +344,10 @@ func withHeldNote(a rulestate.Alert) model.Labels {
 	return model.FromPrometheus(labels.NewBuilder(a.Annotations.Prometheus()).Set(heldAnnotation, note).Labels())
 }
 
-// SetHoles tells the window of its tenant's holes.
-func (w *Window) SetHoles(h Holes) { w.holes = h }
-
 func (w *Window) judgeHoles(
 	ctx context.Context, store Store, r *Rule, breaches map[string]rulestate.Alert, before rulestate.Rule,
 ) (map[string]rulestate.Alert, error) {
-	j := holeJudge{Holes: w.holes, store: store, rule: r, at: w.state.Next, early: before.Early}
+	j := holeJudge{Holes: w.Holes, store: store, rule: r, at: w.state.Next, early: before.Early}
 	breaches, err := j.judge(ctx, w.state.Next, breaches, before.Alerts)
 	for key, a := range breaches {
 		if a.Hole.Until != 0 {

@@ -57,7 +57,7 @@ func (p Policy) giveUp(err error) error {
 
 // judge turns a rule's error into its own fault, if nobody is to wait for it.
 func (w *Window) judge(r *Rule, err error) error {
-	if _, replaced := w.succession.Replaced[r.Key]; replaced && !r.Recording && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll)) {
+	if _, replaced := w.Succession.Replaced[r.Key]; replaced && !r.Recording && (errors.Is(err, ErrLost) || errors.Is(err, query.ErrNotOnAll)) {
 		return fault{err} // Whoever has taken the alert out or changed it no longer wants its pages.
 	}
 	return w.policy.giveUp(err)
@@ -128,12 +128,9 @@ func (w *Window) oweLeftOut() {
 	}
 }
 
-// SetLags tells the window of the other lanes that have yet to write what it may read. Call it before each Run.
-func (w *Window) SetLags(lags []Lag) { w.lags = lags }
-
 // noteIfLagging keeps what a rule of another lane has yet to read from being overwritten.
 func (w *Window) noteIfLagging(r *Rule) {
-	if slices.ContainsFunc(w.lags, func(l Lag) bool { return l.Outputs.has(r) }) {
+	if slices.ContainsFunc(w.Lags, func(l Lag) bool { return l.Outputs.has(r) }) {
 		w.arrears.reads.add(r.reads)
 	}
 }
@@ -142,8 +139,8 @@ func (w *Window) noteIfLagging(r *Rule) {
 // rule that is behind, or share its name. Or one that is behind comes first, and must still see its previous value.
 func (w *Window) holds(r *Rule) bool {
 	a := &w.arrears
-	if i := slices.IndexFunc(w.lags, func(l Lag) bool { return l.Outputs.ReadBy(r) }); i >= 0 {
-		a.held = cmp.Or(a.held, w.lags[i].Cause)
+	if i := slices.IndexFunc(w.Lags, func(l Lag) bool { return l.Outputs.ReadBy(r) }); i >= 0 {
+		a.held = cmp.Or(a.held, w.Lags[i].Cause)
 	} else if !a.outputs.ReadBy(r) && !a.outputs.has(r) && !a.reads.sees(r) {
 		return false
 	}

@@ -86,7 +86,7 @@ func (w *Window) leftOpenByLostText(ctx context.Context, store Querier, r *Rule)
 		return nil, nil // The metric has too many series for a query.
 	}
 	for _, last := range slices.Sorted(maps.Keys(open)) {
-		if last < w.expiry.RestoredUntil && w.group.WindowFrom(w.state.GroupID(), last) == last {
+		if last < w.Expiry.RestoredUntil && w.group.WindowFrom(w.state.GroupID(), last) == last {
 			series = append(series, open[last]...)
 		}
 	}

@@ -152,10 +152,7 @@ func (r *Rule) seriesAt(ctx context.Context, store Querier, window int64) (_ []m
 	return change.Appeared, err == nil, nil
 }
 
-// SetSeams must be called before each Run.
-func (w *Window) SetSeams(s Seams) { w.seams = s }
-
-func (w *Window) seamOf(r *Rule) seamSide { return w.seams.at(w.group, w.state, r, w.state.Next) }
+func (w *Window) seamOf(r *Rule) seamSide { return w.Seams.at(w.group, w.state, r, w.state.Next) }
 
 // queryRecorder is query for a recording rule, whose window may follow a seam.
 func (w *Window) queryRecorder(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
@@ -174,15 +171,15 @@ func (w *Window) queryRecorder(ctx context.Context, store Store, r *Rule) (promq
 func (w *Window) endInherited(ctx context.Context, store Store, r *Rule, result promql.Vector, out *output) error {
 	var series []model.Labels
 	var err error
-	if len(w.seams.Tenures[r.Name]) > 0 {
+	if len(w.Seams.Tenures[r.Name]) > 0 {
 		series, err = w.seamOf(r).inherited(ctx, store, w.out.graph)
 	}
-	if w.seams.Resumes && err == nil && w.seamOf(r).isFirst() {
+	if w.Seams.Resumes && err == nil && w.seamOf(r).isFirst() {
 		var stored []model.Labels
 		stored, err = r.LeftOpen(ctx, store, w.state.Next)
 		series = append(series, stored...)
 	}
-	if until := w.expiry.RestoredUntil; err == nil && w.state.Last < until && until <= w.state.Next {
+	if until := w.Expiry.RestoredUntil; err == nil && w.state.Last < until && until <= w.state.Next {
 		var stored []model.Labels
 		stored, err = w.leftOpenByLostText(ctx, store, r)
 		series = append(series, stored...)

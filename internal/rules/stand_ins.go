@@ -35,14 +35,14 @@ type standIns struct {
 
 // queryWithStandIns returns a recorder's result if it needs stand-ins. One that fails is left out, as its series will be.
 func (w *Window) queryWithStandIns(ctx context.Context, store Store, r *Rule) (_ promql.Vector, ok bool, _ error) {
-	if w.beginnings == nil || !slices.ContainsFunc(r.reads, func(s selector) bool { return s.hasDefault && w.out.graph.seesRecorded(s) }) {
+	if w.Beginnings == nil || !slices.ContainsFunc(r.reads, func(s selector) bool { return s.hasDefault && w.out.graph.seesRecorded(s) }) {
 		return nil, false, nil
 	}
-	reader, err := w.beginnings.readerOf(ctx, w.state, r)
+	reader, err := w.Beginnings.readerOf(ctx, w.state, r)
 	if err != nil {
 		return nil, false, err
 	}
-	s := standIns{Beginnings: w.beginnings, store: store, reader: reader}
+	s := standIns{Beginnings: w.Beginnings, store: store, reader: reader}
 	text, err := s.rewrite(ctx, reader.group, r)
 	if err != nil || s.used == 0 {
 		return nil, false, err

@@ -74,17 +74,30 @@ func clipTo(text string, limit int) string {
 	return strings.ToValidUTF8(text, "")
 }
 
+// Inputs are what is known of a window's surroundings. They may change from one Run to the next.
+type Inputs struct {
+	// Succession says what has become of the rules, if the group has been edited or deleted since.
+	Succession Succession
+	Corrector  Corrector
+	Seams      Seams
+	Expiry     Expiry
+	// GivenUp are the senders that are no longer awaited.
+	GivenUp      []watermark.Wait
+	Holes        Holes
+	Confirmation Confirmation
+	// Lags are the other lanes that have yet to write what the window may read.
+	Lags       []Lag
+	Beginnings *Beginnings
+}
+
 // A Window is the evaluation of a lane's next window. It can be run again
 // after an error, and goes on from the rule at which it had to stop.
 type Window struct {
+	Inputs
+
 	group    *Group
 	state    *rulestate.Group
 	external External
-	expiry   Expiry
-	givenUp  []watermark.Wait
-	holes    Holes
-
-	confirmation Confirmation
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -95,13 +108,8 @@ type Window struct {
 	out           output
 	changes       []rulestate.Change
 	logged        int
-	beginnings    *Beginnings
-	succession    Succession
-	seams         Seams
 	policy        Policy
-	lags          []Lag
 	arrears       arrears
-	corrector     Corrector
 	duplicates    duplicates
 	withNewSeries []*Rule
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
@@ -167,16 +175,12 @@ func (w *Window) Follows(state *rulestate.Group, policy Policy) bool {
 	return w != nil && w.state == state && w.policy == policy
 }
 
-// SetSuccession tells the window what has become of its rules, if the group has been edited or deleted since.
-func (w *Window) SetSuccession(s Succession) { w.succession = s }
-
 // Run evaluates the rules in order and stores their output. An error means that
 // the window must wait; a rule's own failure is part of the result instead.
 //
 // The batch is new, or is the one that the window before was given. Results for later windows may be left in it.
 func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (Outcome, error) {
-	w.batch = batch
-	w.filled = false
+	w.batch, w.filled = batch, false
 	for ; w.done < len(w.group.Rules); w.done++ {
 		if err := w.runRule(ctx, store, w.group.Rules[w.done]); err != nil {
 			return Outcome{}, err
@@ -338,13 +342,13 @@ func size(c rulestate.Change) (n int) {
 }
 
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
-	if w.expiry.isRestored(r, out.at) {
+	if w.Expiry.isRestored(r, out.at) {
 		return rulestate.Change{Rule: r.Key}, nil
 	}
-	if w.expiry.covers(r, out.at) {
+	if w.Expiry.covers(r, out.at) {
 		return r.passOver(before, out), nil
 	}
-	if precedes, err := w.beginnings.precedesInput(ctx, store, w.state, r); precedes || err != nil {
+	if precedes, err := w.Beginnings.precedesInput(ctx, store, w.state, r); precedes || err != nil {
 		for _, a := range before.Alerts {
 			out.alert(a)
 		}
