@@ -55,6 +55,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
+- [Two tests that counted the tenants of one round of notices](rounds-of-notices.md)
 - [Rules that are now refused, declared or anchored](rules-that-are-now-refused-or-anchored.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
