@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -151,16 +152,22 @@ func TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead(t *testing.T) {
 	}
 }
 
-func TestABacklogAfterATrueStopPutsTheDateInNoDoubt(t *testing.T) {
+// A query that looks back to before the stop is never marked, and nobody is told that the clocks are wrong.
+func TestABacklogAfterATrueStopMarksOnlyWindowsWithinTheStop(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 4)
 		c.sendToAll(c.nodes, 30*sec)
 		c.stopAll(20*time.Minute, 0)
 		for behind := 20 * time.Minute; behind > 0; behind -= 10 * sec {
 			c.nodes[behind/(10*sec)%3].send(-behind, sec)
-			require.NoError(t, c.nodes[0].checkPresent())
+			if err := c.nodes[0].checkPresent(); err != nil {
+				var trial heartbeat.Unconfirmed
+				require.ErrorAs(t, err, &trial)
+				require.False(t, trial.ConcernsWindow(22*time.Minute))
+			}
 		}
 		c.sendToAll(c.nodes, 15*sec)
+		require.NoError(t, c.nodes[0].checkPresent())
 		require.WithinDuration(t, time.Now(), c.markOfAcme(), 20*sec)
 	})
 }

@@ -32,7 +32,7 @@ But the logs show the leap, and after a true stop senders catch up with it. So a
 
 Holding the tenant outright would have lost the true pages for as long as the clocks stayed wrong. Taking the senders' time for the cluster's would let one slow sender set it back after a true stop.
 
-The tests are `TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead`, and `TestABacklogAfterATrueStopPutsTheDateInNoDoubt` for the other side.
+The tests are `TestTheWatermarkFollowsTheSendersOfAClusterThatStartsAhead`, and `TestABacklogAfterATrueStopMarksOnlyWindowsWithinTheStop` for the other side.
 
 After a true stop, an intake that sees part of a backlog and nothing more of its senders holds their tenant for up to one more retry horizon. A tenant whose senders are always slow, by less than the stop, is evaluated by their time.
 
