@@ -224,7 +224,7 @@ func decodeTimes(times []int64, data []byte, size int) {
 func decodeValues(p *chunk.Points, n int, data []byte, size int) {
 	values := p.V
 	var integer int64
-	v, unit := 0.0, 1.0
+	v, unit, isOwn := 0.0, 1.0, false
 	for i := 0; i < size; n++ {
 		word := binary.LittleEndian.Uint64(data[i:])
 		switch {
@@ -244,6 +244,9 @@ func decodeValues(p *chunk.Points, n int, data []byte, size int) {
 			}
 			i += 2
 		default:
+			if !isOwn {
+				data, isOwn = slices.Clone(data[:size+padding]), true // The histograms outlast the stream.
+			}
 			i += 1 + decodeHistogram(p, n, data[i+1:])
 			continue
 		}
@@ -254,10 +257,10 @@ func decodeValues(p *chunk.Points, n int, data []byte, size int) {
 	}
 }
 
-// decodeHistogram makes point n a histogram, and returns how much of data that took.
+// decodeHistogram makes point n a histogram that keeps part of data, and returns how much of data that took.
 func decodeHistogram(p *chunk.Points, n int, data []byte) int {
 	size, length := binary.Uvarint(data)
 	p.H = append(p.H, make([][]byte, p.Len()-len(p.H))...)
-	p.V[n], p.H[n] = 0, slices.Clone(data[length:][:size])
+	p.V[n], p.H[n] = 0, slices.Clip(data[length:][:size])
 	return length + int(size)
 }

@@ -164,12 +164,14 @@ func (t *Scrapes) rankOf(sender uint64) (rank int, ok bool) {
 
 // ScrapesOf works out a target's scrapes from the Sightings of some of its series. It reorders them.
 func ScrapesOf(seen []Sighting) Scrapes {
+	const usualScrapes = 128
 	t := Scrapes{scrapes: &Pair{isOfScrapes: true}}
 	slices.SortFunc(seen, Sighting.compare)
 	var scrapes *chunk.Points
 	for i, s := range seen {
 		if i == 0 || s.Sender != seen[i-1].Sender {
 			scrapes = t.scrapes.Add()
+			scrapes.T, scrapes.V = make([]int64, 0, min(len(seen)-i, usualScrapes)), make([]float64, 0, min(len(seen)-i, usualScrapes))
 			t.scrapes.SetSender(s.Sender)
 		}
 		if !s.Ends && !endsAt(scrapes, s.T) {
@@ -179,7 +181,12 @@ func ScrapesOf(seen []Sighting) Scrapes {
 	if len(seen) == 0 {
 		return t
 	}
+	for _, half := range t.scrapes.Halves {
+		fillUsualGaps(half)
+	}
+	t.scrapes.order = make([]place, 0, t.Len())
 	order := t.scrapes.inOrder()
+	t.spoken = make([]place, 0, len(order)/2+1)
 	for i, at := range order {
 		if i == 0 || t.follows(t.spoken[len(t.spoken)-1], at) {
 			if i > 0 && t.spoken[len(t.spoken)-1].half != at.half {
@@ -192,6 +199,21 @@ func ScrapesOf(seen []Sighting) Scrapes {
 		t.scrapes.halves[at.half].stored.V[at.at] = float64(min(t.scrapeAt(at).interval, History))
 	}
 	return t
+}
+
+// fillUsualGaps gives each of a half's scrapes its usualGap as its value.
+func fillUsualGaps(half *chunk.Points) {
+	times, alike := half.T, 0
+	for i, t := range times {
+		if alike++; i < 2 || t-times[i-1] != times[i-1]-times[i-2] {
+			alike = 0
+		}
+		if since := Before(t, History); alike >= usualGaps && times[i-1] >= since {
+			half.V[i] = float64(t - times[i-1])
+		} else {
+			half.V[i] = float64(medianGap(times[:i+1], since))
+		}
+	}
 }
 
 // follows reports whether a scrape speaks next. A more preferred half that has just come does so only from its second
@@ -242,11 +264,10 @@ func (t *Scrapes) find(sender uint64, at int64) (_ scrape, ok bool) {
 
 // scrapeAt gives a half that has yet to show its interval the speaker's.
 func (t *Scrapes) scrapeAt(at place) scrape {
-	since := Before(at.t, History)
-	if own := t.scrapes.usualGap(at, since); own <= slowestFollowed {
+	if own := int64(t.scrapes.halves[at.half].stored.V[at.at]); own <= slowestFollowed {
 		return scrape{at, own}
 	}
-	return scrape{at, t.scrapes.usualGap(t.lastSpoken(at), since)}
+	return scrape{at, t.scrapes.usualGap(t.lastSpoken(at), Before(at.t, History))}
 }
 
 // wasRunning reports whether a scrape's half has also made the one before.
