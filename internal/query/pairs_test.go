@@ -219,12 +219,12 @@ func BenchmarkPairs(b *testing.B) {
 	for _, id := range []string{"single", "pair", "restarted", "flaky", "stamped"} {
 		c.AddTenant(id, func(*tenant.Settings) {})
 		for host := range 1000 {
-			halves := []model.Series{scraped("n", fmt.Sprint(host), "a", 0, 3600),
-				scraped("n", fmt.Sprint(host), "b", 4, 3600)}
+			halves := []model.Series{scraped("n", fmt.Sprint(host), "a", -900, 3600),
+				scraped("n", fmt.Sprint(host), "b", -896, 3600)}
 			for i := range halves {
 				switch points := &halves[i].Points; id {
 				case "restarted":
-					*points = slices.Delete(*points, 320+20*i, 330+20*i)
+					*points = slices.Delete(*points, 410+20*i, 420+20*i)
 				case "flaky":
 					*points = slices.DeleteFunc(*points, func(model.Point) bool { return r.IntN(30) == 0 })
 				case "stamped":
@@ -235,7 +235,7 @@ func BenchmarkPairs(b *testing.B) {
 				}
 			}
 			if id == "single" {
-				halves = []model.Series{scraped("n", fmt.Sprint(host), "", 0, 3600)}
+				halves = []model.Series{scraped("n", fmt.Sprint(host), "", -900, 3600)}
 			}
 			c.Write(id, halves...)
 		}

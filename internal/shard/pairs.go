@@ -100,13 +100,15 @@ func (s *Store) selectPairs(ctx context.Context, f *finder) (*Set, error) {
 			return s.selectWider(ctx, f)
 		}
 	}
-	set.pairs.wider = new(widerSet)
+	set.pairs.wider = &widerSet{made: make(chan struct{})}
 	return set, nil
 }
 
 // A widerSet has the pairs of a Set with all their halves and incarnations in the LongHistory. Few reads need it.
 type widerSet struct {
-	once    sync.Once
+	// The first read that needs it makes it, and then closes made.
+	isBegun atomic.Bool
+	made    chan struct{}
 	set     *Set
 	indexes map[pairKey]int
 	err     error
@@ -118,18 +120,36 @@ func (set *Set) withLongHistory(ctx context.Context, i int) (_ *Set, index int, 
 	if w == nil {
 		return set, i, nil
 	}
-	w.once.Do(func() {
-		if w.set, w.err = set.store.selectWider(ctx, set.f); w.err == nil {
-			w.indexes = make(map[pairKey]int, w.set.Len())
-			for n, latest := range w.set.f.series {
-				w.indexes[w.set.f.pairKeyOf(latest)] = n
-			}
+	if w.isBegun.CompareAndSwap(false, true) {
+		w.make(ctx, set)
+	}
+	select {
+	case <-w.made:
+	default:
+		// The read that makes it may be waiting for the bucket, and will then need a core.
+		if y, ok := ctx.(Yielder); ok {
+			y.Yield()
 		}
-	})
+		<-w.made
+		if err := ctx.Err(); err != nil {
+			return nil, 0, err
+		}
+	}
 	if index, ok := w.indexes[set.f.pairKeyOf(set.f.series[i])]; ok {
 		return w.set, index, nil
 	}
 	return set, i, w.err // It has been deleted meanwhile.
+}
+
+func (w *widerSet) make(ctx context.Context, of *Set) {
+	defer close(w.made)
+	if w.set, w.err = of.store.selectWider(ctx, of.f); w.err != nil {
+		return
+	}
+	w.indexes = make(map[pairKey]int, w.set.Len())
+	for n, latest := range w.set.f.series {
+		w.indexes[w.set.f.pairKeyOf(latest)] = n
+	}
 }
 
 func (w *widerSet) close() {

@@ -40,6 +40,8 @@ type WitnessSearch struct {
 }
 
 const (
+	// MostSiblings bounds the series that are fetched of one target's metric.
+	MostSiblings = 256
 	// Witnesses are read by the period, so that a step has the same ones in any graph.
 	witnessPeriod = 15 * 60_000
 	// These bound the memory that a Set takes for witnesses, which no query accounts for, to about 30 MiB.
@@ -66,12 +68,15 @@ type Witnesses struct {
 	neighbours Neighbours
 	found      *sightingCache[searchSoFar, []pair.Witness]
 	scrapes    *sightingCache[testimony, pair.Scrapes]
+	tooMany    *lru.Cache[WitnessSearch, bool]
 }
 
 // NewWitnesses returns the Witnesses for pairs that have been fetched.
 func NewWitnesses(n Neighbours) *Witnesses {
+	tooMany, _ := lru.New[WitnessSearch, bool](entriesKept) // The size is valid.
 	return &Witnesses{
 		neighbours: n,
+		tooMany:    tooMany,
 		found: newSightingCache[searchSoFar](func(found []pair.Witness) (sightings int) {
 			for _, w := range found {
 				sightings += len(w.Seen)
@@ -173,13 +178,22 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 		failure = cmp.Or(failure, err) // The Neighbours hear of every period at once.
 		hearings, isAlone = append(hearings, h), isAlone && s.IsAlone(h.found)
 	}
-	if failure != nil || isAlone {
+	// Without an instance, a series' own times may be anything, such as those of a rule.
+	isUnwitnessed := target.Instance == "" && !slices.ContainsFunc(hearings, func(h hearing) bool { return len(h.own) > 0 })
+	if failure != nil || isAlone || isUnwitnessed {
 		return failure
 	}
 	s.SetScrapes(w.scrapesFor(s, hearings))
 	for _, span := range s.TakeoversNear(changes) {
-		siblings, err := w.fetch(s, WitnessSearch{target, span, s.metric()})
-		failure = cmp.Or(failure, err)
+		search := searchSoFar{WitnessSearch: WitnessSearch{target, span, s.metric()}}
+		siblings, ok := w.found.Get(search)
+		if !ok {
+			var err error
+			if siblings, err = w.fetch(ctx, s, search.WitnessSearch); err == nil {
+				w.found.keep(search, siblings)
+			}
+			failure = cmp.Or(failure, err)
+		}
 		s.Hold(span, siblings)
 	}
 	return failure
@@ -227,7 +241,7 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 			if step == 0 {
 				found, err = w.searchHere(ctx, search)
 			} else {
-				found, err = w.fetch(s, WitnessSearch{search.Target, search.Span, h.fetched[step-1]})
+				found, err = w.fetch(ctx, s, WitnessSearch{search.Target, search.Span, h.fetched[step-1]})
 			}
 			if err != nil {
 				return h, err
@@ -243,11 +257,36 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 	return h, nil
 }
 
-func (w *Witnesses) fetch(s Subject, search WitnessSearch) ([]pair.Witness, error) {
-	if w.neighbours == nil {
+func (w *Witnesses) fetch(ctx context.Context, s Subject, search WitnessSearch) ([]pair.Witness, error) {
+	if w.neighbours == nil || (search.Metric != pair.UpMetric && w.hasTooManyHere(ctx, search)) {
 		return nil, nil
 	}
 	return w.neighbours.Fetch(s.Partition, search)
+}
+
+// hasTooManyHere reports whether this node alone has over MostSiblings, so that no series need be put off for a fetch that would fail.
+func (w *Witnesses) hasTooManyHere(ctx context.Context, s WitnessSearch) bool {
+	isTooMany, ok := w.tooMany.Get(s)
+	if ok || w.set == nil {
+		return isTooMany
+	}
+	sel := w.selectionOf(s)
+	sel.Matchers = append(sel.Matchers, equalMatcher(model.MetricName, s.Metric))
+	set, err := w.set.store.Select(ctx, sel)
+	if isTooMany = errors.Is(err, ErrTooManySeries); err == nil {
+		isTooMany = set.Len() > MostSiblings
+		set.Close()
+	}
+	w.tooMany.Add(s, isTooMany)
+	return isTooMany
+}
+
+// selectionOf selects all of a search's target on this node.
+func (w *Witnesses) selectionOf(s WitnessSearch) Selection {
+	sel := w.set.selectionOfWitnesses()
+	sel.MinT, sel.MaxT = s.MinT, s.MaxT
+	sel.Matchers = slices.Clip(append(sel.Matchers, equalMatcher(pair.JobLabel, s.Job), equalMatcher(pair.InstanceLabel, s.Instance)))
+	return sel
 }
 
 // searchHere leaves the witnesses that this node cannot read to be fetched. The query does not ask for those series, so it
@@ -256,10 +295,9 @@ func (w *Witnesses) searchHere(ctx context.Context, s WitnessSearch) (found []pa
 	if w.set == nil {
 		return nil, nil
 	}
-	sel := w.set.selectionOfWitnesses()
-	sel.MinT, sel.MaxT = s.MinT, s.MaxT
-	ofTarget := append(sel.Matchers, equalMatcher(pair.JobLabel, s.Job), equalMatcher(pair.InstanceLabel, s.Instance))
-	sel.Matchers = append(slices.Clip(ofTarget), equalMatcher(model.MetricName, pair.UpMetric))
+	sel := w.selectionOf(s)
+	ofTarget := sel.Matchers
+	sel.Matchers = append(ofTarget, equalMatcher(model.MetricName, pair.UpMetric))
 	if found, err = w.set.store.readWitnesses(ctx, sel); err == nil && len(found) == 0 && s.Metric == "" {
 		sel.Matchers = ofTarget
 		found, err = w.set.store.readWitnesses(ctx, sel)

@@ -18,9 +18,6 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
-// mostSiblings bounds the series that are fetched of one target's metric.
-const mostSiblings = 256
-
 // A family is the series of one target's metric.
 type family struct {
 	pair.Target
@@ -36,7 +33,7 @@ func (x *execution) fetchWitnesses(ctx context.Context, t *Task, partitions []mo
 		families[family{s.Target, s.Metric}] = true
 	}
 	if searches[0].Metric != pair.UpMetric {
-		q.MaxSeries = int64(mostSiblings * len(families))
+		q.MaxSeries = int64(2 * shard.MostSiblings * len(families)) // A search counts halves.
 	}
 	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
 	x.unwitnessed = append(x.unwitnessed, missing...)
@@ -46,7 +43,9 @@ func (x *execution) fetchWitnesses(ctx context.Context, t *Task, partitions []mo
 		return nil, err
 	}
 	found, err := x.decodeWitnesses(ctx, results, families)
-	maps.DeleteFunc(found, func(f family, all []pair.Witness) bool { return f.metric != pair.UpMetric && len(all) > mostSiblings })
+	maps.DeleteFunc(found, func(f family, all []pair.Witness) bool {
+		return f.metric != pair.UpMetric && len(all) > shard.MostSiblings
+	})
 	return found, err
 }
 

@@ -44,7 +44,7 @@ type Scrapes struct {
 	scrapes *Pair
 	// spoken has the scrapes that speak for the target. It is empty if nothing is known.
 	spoken []place
-	// takeovers has the times of those that follow another half's.
+	// takeovers has the times of those that follow another half's, after their own half has waited.
 	takeovers []int64
 }
 
@@ -189,7 +189,7 @@ func ScrapesOf(seen []Sighting) Scrapes {
 	t.spoken = make([]place, 0, len(order)/2+1)
 	for i, at := range order {
 		if i == 0 || t.follows(t.spoken[len(t.spoken)-1], at) {
-			if i > 0 && t.spoken[len(t.spoken)-1].half != at.half {
+			if at.at > 0 && t.spoken[len(t.spoken)-1].half != at.half && !t.speaks(t.scrapes.before(at)) {
 				t.takeovers = append(t.takeovers, at.t)
 			}
 			t.spoken = append(t.spoken, at)
