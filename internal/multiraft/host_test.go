@@ -550,3 +550,33 @@ func TestANodeThatIsOutOfFilesWaitsToTrimItsLog(t *testing.T) {
 		require.Equal(t, []string{"a", "b"}, c.start(1, c.crash(1)).c.read(0, 1))
 	})
 }
+
+func TestSnapshotsThatWereTakenTogetherDoNotFallDueTogether(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		const groups = 20
+		c.limits.SnapshotInterval = time.Minute
+		c.bootstrapped(groups, 1)
+		time.Sleep(3 * time.Minute)
+		writeAll := func() (sizes []int64) {
+			for g := range multiraft.Group(groups) {
+				sizes = append(sizes, c.status(1, g).Bytes)
+				c.write(g, "some")
+			}
+			return sizes
+		}
+		// All are overdue, and have had nothing to save until now.
+		before, saved := writeAll(), 0
+		for range 40 {
+			time.Sleep(time.Second)
+			now := 0
+			for g := range multiraft.Group(groups) {
+				if c.status(1, g).Bytes > before[g] {
+					now++
+				}
+			}
+			require.LessOrEqual(t, now-saved, 2)
+			saved = now
+		}
+		require.Equal(t, groups, saved)
+	})
+}

@@ -105,3 +105,17 @@ func TestALeaderWhoseLinkIsTooCongestedForATransferIsReplaced(t *testing.T) {
 		}
 	})
 }
+
+// The node that is left with the leader slows down, and still says that its round trips are short.
+func TestALeaderKeepsItsGroupsFromASlowNodeThatIsItsOnlyPeer(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		const groups = 8
+		c.bootstrapped(groups, 1, 2, 3)
+		c.crash(3)
+		c.stream(groups, 5*time.Second)
+		terms := c.terms(groups)
+		c.delay(700*time.Millisecond, 2)
+		require.Zero(t, c.stream(groups, 10*time.Second))
+		require.Equal(t, terms, c.terms(groups))
+	})
+}

@@ -72,6 +72,7 @@ type Process struct {
 	// waited says that a probe has been late since RunSpeed last looked. The histories are RunSpeed's.
 	waited           atomic.Bool
 	withheld, delays history
+	lastingPressure  atomic.Uint64 // the bits of a float64
 }
 
 // NewProcess returns a Process.

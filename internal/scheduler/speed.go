@@ -24,6 +24,8 @@ const (
 	sampleLength, sampleTimer = 100 * time.Millisecond, time.Millisecond
 	// The speed and the lasting delay are the medians of so many samples, so that a pause or a burst changes neither.
 	samplesKept = 9
+	// The headroom goes by an average over about so many samples, and is never under leastHeadroom.
+	pressuresAveraged, leastHeadroom = 10, 0.25
 )
 
 // A history is the latest samples of a figure, and their median.
@@ -48,6 +50,21 @@ func (p *Process) Speed() float64 { return 1 - p.withheld.get() }
 // Overloaded reports whether dashboards have had only their guarantee for most of the last seconds.
 func (p *Process) Overloaded() bool { return p.delays.get() >= Dashboard.terms().patience.Seconds() }
 
+// Headroom is how much of its share of the clients' requests the node should ask for. It is 1 until work has to wait for a
+// processor half of the time, and then falls with the time in which none has to.
+//
+// It needs no comparison with other nodes, since a load balancer goes by the ratios of the weights. Speed does, and a node
+// knows only the few that share its partitions.
+func (p *Process) Headroom() float64 {
+	return min(max(2*(1-math.Float64frombits(p.lastingPressure.Load())), leastHeadroom), 1)
+}
+
+// notePressure takes a sample. The average is slow beside a load balancer's checks, so that requests do not swing between nodes.
+func (p *Process) notePressure(sample float64) {
+	before := math.Float64frombits(p.lastingPressure.Load())
+	p.lastingPressure.Store(math.Float64bits(before + (sample-before)/pressuresAveraged))
+}
+
 // RunSpeed measures the speed until ctx ends. It spends nothing on a second in which no probe has had to wait.
 func (p *Process) RunSpeed(ctx context.Context) error {
 	var stolen stealMeter
@@ -58,6 +75,7 @@ func (p *Process) RunSpeed(ctx context.Context) error {
 		}
 		p.withheld.add(withheld)
 		p.delays.add(p.Delay().Seconds())
+		p.notePressure(p.LastPressure())
 	}
 	return nil
 }

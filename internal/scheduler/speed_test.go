@@ -40,3 +40,31 @@ func TestAPauseDoesNotChangeTheSpeed(t *testing.T) {
 	p.withheld.add(0.5)
 	require.Equal(t, 0.5, p.Speed())
 }
+
+// Sixteen nodes are 70% busy, of which taking requests is half. One of them loses a third of its processors.
+func TestRequestsMoveFromAFullNodeAndThenStayPut(t *testing.T) {
+	nodes := make([]*Process, 16)
+	for i := range nodes {
+		nodes[i] = NewProcess()
+	}
+	var before float64
+	for second := range 120 {
+		weights, sum := make([]float64, len(nodes)), 0.0
+		for i, p := range nodes {
+			weights[i] = p.Headroom()
+			sum += weights[i]
+		}
+		for i, p := range nodes {
+			busy := 0.35 + 0.35*weights[i]/sum*float64(len(nodes))
+			if i == 0 {
+				if busy *= 1.5; second >= 40 {
+					require.Less(t, busy, 0.88)
+					require.InDelta(t, before, busy, 0.002)
+				}
+				before = busy
+			}
+			p.notePressure(min(busy*busy, 1))
+		}
+	}
+	require.Greater(t, nodes[1].Headroom(), 0.95)
+}

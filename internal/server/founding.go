@@ -96,7 +96,7 @@ func (n *node) serveClients(ctx context.Context) error {
 	defer n.front.SetBackend(nil)
 	handler := n.handler(n.routes, n.authorizer)
 	n.front.SetBackend(&api.Backend{
-		Node: n.self.ID.String(), Handler: handler, Lane: n.lane, Ready: n.ready, Admits: n.admitsWrites, Weight: n.weight,
+		Node: n.self.ID.String(), Handler: handler, Lane: n.lane, Ready: n.ready, Admits: n.admitsWrites, Weight: n.weightForClients,
 	})
 	n.opened.Store(true)
 	return n.bootstrapper.Watch(ctx)

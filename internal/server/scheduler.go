@@ -52,6 +52,9 @@ func (n *node) assembleScheduler() {
 // weight is how much of a node's usual work this one should be given. It is 1 unless the node is slow beside its peers.
 func (n *node) weight() float64 { return cmp.Or(n.host.Weights()[n.self.ID], 1) }
 
+// weightForClients is what the node asks of a load balancer. Any node can take a request, so a full one asks for less too.
+func (n *node) weightForClients() float64 { return n.weight() * n.machine.Headroom() }
+
 // overloaded reports whether the node has had more work than it can do, for some seconds.
 func (n *node) overloaded() bool { return n.machine.Overloaded() || n.scheduler.Writes().Stands() }
 

@@ -26,9 +26,9 @@ type balancer struct {
 
 type backend struct {
 	down bool
-	// spared is the fraction of its turns that the node has asked to miss.
-	spared float64
-	busy   int
+	// unwanted is how far the node's weight is below 1, and spared the fraction of its turns that it misses for that.
+	unwanted, spared float64
+	busy             int
 	// waiting is as in balancer, for the requests that only this node may take.
 	waiting list.List
 }
@@ -123,11 +123,21 @@ func (b *balancer) give(queue *list.List, node int) {
 	queue.Remove(queue.Front()).(chan int) <- node
 }
 
-// setHealth takes what a health check has found. A weight of 1 is a full share of the requests.
+// setHealth takes what a health check has found. As in HAProxy, only the ratios of the weights count.
 func (b *balancer) setHealth(node int, up bool, weight float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.nodes[node].down, b.nodes[node].spared = !up, 1-weight
+	b.nodes[node].down, b.nodes[node].unwanted = !up, 1-weight
+	heaviest := 0.01
+	for i := range b.nodes {
+		if n := &b.nodes[i]; !n.down {
+			heaviest = max(heaviest, 1-n.unwanted)
+		}
+	}
+	for i := range b.nodes {
+		n := &b.nodes[i]
+		n.spared = max(0, 1-(1-n.unwanted)/heaviest)
+	}
 	b.serveWaiting()
 }
 

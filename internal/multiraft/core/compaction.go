@@ -17,6 +17,8 @@ const (
 	maxSnapshots         = 4
 
 	snapshotRetryTicks ticks = 20
+	// longestSnapshotGap bounds periodicGap on a node with few replicas.
+	longestSnapshotGap ticks = 30
 )
 
 // snapshotSchedule says when a replica's next snapshot is due: at a time, or when the WAL has grown to an
@@ -77,7 +79,7 @@ func (n *Node) planSnapshots() {
 			if m.unsaved > 0 && (largest == nil || m.unsaved > largest.machine.unsaved) {
 				largest = r
 			}
-			due := w.end() >= m.schedule.offset || (n.now >= m.schedule.time && running < maxPeriodicSnapshots)
+			due := w.end() >= m.schedule.offset || (n.now >= max(m.schedule.time, n.periodicFrom) && running < maxPeriodicSnapshots)
 			if due && (next == nil || m.schedule.offset < next.machine.schedule.offset) {
 				next = r
 			}
@@ -89,10 +91,19 @@ func (n *Node) planSnapshots() {
 		if next == nil {
 			return
 		}
+		if n.now >= next.machine.schedule.time {
+			n.periodicFrom = n.now + n.periodicGap()
+		}
 		unsaved -= next.machine.unsaved
 		next.machine.snapshotDue = true
 		next.markDirty()
 	}
+}
+
+// periodicGap is the least time between two snapshots that are due only because of their age. A bulk load has all replicas
+// take theirs together, and they would then fall due together for good. This spreads them over half of the interval.
+func (n *Node) periodicGap() ticks {
+	return min(ticksIn(n.cfg.Limits.SnapshotInterval)/ticks(2*len(n.replicaList)), longestSnapshotGap)
 }
 
 // snapshotWouldFree reports whether, after a snapshot now, the replica would no longer need the WAL before

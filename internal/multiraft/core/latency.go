@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
 
 const (
 	// A node's latency is high if it is more than twice another's plus latencyMargin. The ratio keeps leaders
@@ -89,7 +93,7 @@ func (n *Node) tickLatency() {
 // hasHighLatency reports whether another voter's latency is so much lower that it should lead instead.
 func (r *replica) hasHighLatency() bool {
 	n := r.n
-	if n.latency <= latency(latencyMargin) {
+	if n.latency <= latency(latencyMargin) || !r.hasMajorityWithout(n.cfg.Self) {
 		return false
 	}
 	for _, id := range r.members.Voters {
@@ -100,9 +104,22 @@ func (r *replica) hasHighLatency() bool {
 	return false
 }
 
+// hasMajorityWithout reports whether the other voters that this node hears are enough for a commit. If they are not, a slow link
+// is in every commit whoever leads, and nothing tells at which end it is slow. See journal/a-zone-at-full-load.md.
+func (r *replica) hasMajorityWithout(spared rpc.NodeID) bool {
+	n, others := r.n, 0
+	for _, id := range r.members.Voters {
+		if peer := n.peersByID[id]; id != spared && (id == n.cfg.Self || (peer != nil && n.isActive(peer))) {
+			others++
+		}
+	}
+	return others >= r.members.Majority()
+}
+
 // shouldReplaceLeader reports whether the replica should treat its leader as silent, and so elect another.
 // A leader whose link is congested cannot transfer leadership, because that message waits behind its
 // entries.
 func (r *replica) shouldReplaceLeader(leader *peerState) bool {
-	return leader.congestedFor >= congestedTicks && r.n.health&unhealthy == 0 && r.readyToLead() && !r.dropped && r.members.Votes(r.n.cfg.Self)
+	return leader.congestedFor >= congestedTicks && r.n.health&unhealthy == 0 && r.readyToLead() && !r.dropped &&
+		r.members.Votes(r.n.cfg.Self) && r.hasMajorityWithout(leader.id)
 }
