@@ -9,6 +9,7 @@
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
 - [How do all series of a target get the same half?](a-targets-half.md)
+- [Why were dashboards slow while a zone was dark?](a-zone-at-full-load.md)
 - [One admission controller](admission.md)
 - [Letting in the agents that teams already run](agents.md)
 - [Simulating the way from agent to page](alert-simulation.md)
