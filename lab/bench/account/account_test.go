@@ -63,7 +63,7 @@ func TestAQueryIsDividedAlongItsLastCall(t *testing.T) {
 }
 
 // writeRun makes the files of a minute on four nodes. Node 2's host withholds half its cores, and its writes are slow for
-// 20 s. Node 3 is back after a fault, answers from the 6th second, and is ready from the 36th.
+// 20 s. Node 3 is back after a fault, answers from the 6th second, and is ready from the 36th. Node 1 evaluates no window for 30 s.
 func writeRun(t *testing.T) (paths []string) {
 	began, urls := time.Unix(1000, 0), []string{"http://a", "http://b", "http://c", "http://d"}
 	write := func(name string, text []byte) {
@@ -80,7 +80,10 @@ func writeRun(t *testing.T) (paths []string) {
 				nodeWork + `writes"}`: 3 * up, nodeWork + `network"}`: up,
 				writeSeconds + `_bucket{le="+Inf"}`: 100 * up, writeSeconds + `_bucket{le="0.5"}`: 100 * up,
 			}
+			v["tidemark_rule_groups"], v[windowSeconds+"_count"] = 300, 10*up
 			switch {
+			case node == 1:
+				v[windowSeconds+"_count"] -= 10 * min(s+2, 30)
 			case node == 2:
 				v[cpuWithheld], v[cpuIdle] = 4*up, up
 				v[writeSeconds+`_bucket{le="0.5"}`] -= 50 * min(s, 18)
@@ -133,6 +136,7 @@ func TestTheReportSaysWhoWasLastAndWhy(t *testing.T) {
 		"| parts: senders within 10 s | 0 | 30 | 30 | part 2, with 50% of the points |",
 		"| nodes: ready, and every replica led | 0 | 40 | 40 | node 3: the fault's victim |",
 		"| nodes: 99% of writes within 500 ms | 0 | 20 | 20 | node 2: 4.0 cores withheld against 0.0",
+		"| nodes: 99% of windows within 30 s | 0 | 30 | 30 | node 1: like the others, so it waited for them",
 		"| Computing | 6.0 | 18.8 | writes 6.0 |",
 		"| Other programs | 4.0 | 12.5 |",
 		"| Withheld by the hosts | 4.0 | 12.5 |",

@@ -122,9 +122,12 @@ func (m machine) use() use {
 	}
 	u.programs = m.rate(cpuBusy) - u.node
 	// The kinds of work are brought up to date only every twenty seconds, so only their ratios are used.
-	sum := 1e-9
+	sum := 0.0
 	for _, cores := range u.work {
 		sum += cores
+	}
+	if sum == 0 {
+		u.work, sum = map[string]float64{"not yet divided": 1}, 1
 	}
 	for kind := range u.work {
 		u.work[kind] *= u.node / sum

@@ -212,7 +212,8 @@ func (r *report) course() {
 	}
 	phases := mergePhases(r.parts)
 	fmt.Fprint(r.w, "\n## The course of the run\n")
-	r.header("From", "Phase", "Thousand points/s", "Behind, s", "Write p50, ms", "p99", "Bad", "Query p50, ms", "p99", "Bad", "Window p50, s", "p99", "Cores", "Withheld", "GiB")
+	r.header("From", "Phase", "Thousand points/s", "Behind, s", "Write p50, ms", "p99", "Bad", "Query p50, ms", "p99", "Bad", "Window p50, s", "p99",
+		"Rules/s", "Early/s", "New leaders", "Cores", "Withheld", "GiB")
 	for _, at := range slices.Sorted(maps.Keys(stretches)) {
 		s, name := stretches[at], ""
 		for _, p := range phases {
@@ -220,13 +221,16 @@ func (r *report) course() {
 				name = p.Name
 			}
 		}
-		var cores, withheld, gib float64
+		var rules, early, elected, cores, withheld, gib float64
 		for _, m := range r.nodes {
-			u := m.during(s.From, s.To).use()
+			m = m.during(s.From, s.To)
+			rules, early = rules+m.rate("tidemark_rule_evaluations_total"), early+m.rate("tidemark_rule_early_evaluations_total")
+			elected += m.increase(`tidemark_raft_events_total{event="elected"}`)
+			u := m.use()
 			cores, withheld, gib = cores+u.node, withheld+u.withheld, gib+u.gib
 		}
 		w, q, windows := s.Rows[Writes], s.Rows[Queries], s.Rows[Windows]
 		r.row(s.From.Format(time.TimeOnly), name, int(float64(s.Points)/s.seconds()/1000), s.Backlog, w.ms(50), w.ms(99), w.Bad,
-			q.ms(50), q.ms(99), q.Bad, windows.ms(50)/1000, windows.ms(99)/1000, cores, withheld, gib)
+			q.ms(50), q.ms(99), q.Bad, windows.ms(50)/1000, windows.ms(99)/1000, int(rules), int(early), int(elected), cores, withheld, gib)
 	}
 }

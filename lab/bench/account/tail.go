@@ -36,7 +36,11 @@ func goalsOf(p Phase) []goal {
 		{"nodes: 99% of dashboards within 200 ms", func(m, _ machine) bool {
 			return silent(m) || m.over("tidemark_query_duration_seconds", `class="dashboard",`, "0.2")
 		}},
-		{"nodes: 99% of windows within 30 s", func(m, _ machine) bool { return silent(m) || m.over(windowSeconds, "", "30") }},
+		{"nodes: 99% of windows within 30 s", func(m, _ machine) bool {
+			// A node whose tenants are all held evaluates nothing, and so counts no late window either.
+			due := rank(m.gauge("tidemark_rule_groups"), 50) / ruleInterval
+			return silent(m) || m.over(windowSeconds, "", "30") || (due >= 1 && m.rate(windowSeconds+"_count") < due/3)
+		}},
 	}
 }
 
