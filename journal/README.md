@@ -20,6 +20,8 @@ For what went wrong, read about [an optimisation that vanished at full size](cor
 **Figures.** Most were taken on a shared machine, to choose between two designs, so trust their ratios. The ones to quote are in [the benchmarks](../docs/benchmarks.md).
 *The stand-in* is the load that `tidemark-lab bench` makes by default: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second. Other terms are in [Words](../docs/words.md).
 
+**Where the time goes.** [One table](where-the-time-goes.md) has it for all of Harborlight on 24 machines, beside the hardware's limit.
+
 **Names.** Many things were [renamed](names.md) after most of these pages were written. [The key](names.md#the-key) leads from the old names to the new.
 
 **Fine print.** [That folder](fine-print) has the constants and rare cases behind each page of the manual.

@@ -132,7 +132,7 @@ func TestPartsShareARunningClusterInStep(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprintf("%d %d kill 0\n%d %d zone 0\n", from, from+1, from+2, from+4), string(first))
 	for _, r := range reports {
-		require.False(t, r.Phases[2].Began.Before(time.Unix(from, 0)), "the steady phase ends by the timetable")
+		require.False(t, r.Phases[2].Began.Before(time.Unix(from-1, 0)), "the steady phase ends by the timetable")
 		require.Len(t, r.Part.Phases, 6)
 	}
 }
@@ -170,10 +170,28 @@ func TestAScenarioThatFailsStillLeavesAReport(t *testing.T) {
 	require.Positive(t, r.Audits.Count)
 }
 
+func TestARuleThatFailsIsReported(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, `{"data":{"groups":[{"rules":[{"name":"Fine"},{"labels":{"window":"1"},"lastError":"max_series"},`+
+			`{"name":"Large","query":"up","lastError":"too many series"}]}]}}`)
+	}))
+	defer node.Close()
+	r := &run{options: options{rules: 2}, system: newSystem(options{}, []string{node.URL})}
+	r.auditRules(t.Context(), &fleet.Tenant{ID: "a"})
+	require.Len(t, r.failingRules.all(), 1)
+	require.Contains(t, r.failingRules.problems()[0], "rule Large of a fails: too many series")
+}
+
 func TestTheBenchmarkSaysWhenItIsTheLimit(t *testing.T) {
 	require.Empty(t, benchmarkLimit([]reading{{late: time.Millisecond, queued: 5}, {late: 15 * time.Millisecond, queued: 5}}))
 	require.Contains(t, benchmarkLimit([]reading{{late: 20 * time.Millisecond}, {late: 40 * time.Millisecond}}), "waited 30ms for a core")
 	require.Contains(t, benchmarkLimit([]reading{{queued: 5}, {queued: 12}}), "7 writes waited")
+	starved := make([]reading, 360)
+	for i := range starved {
+		starved[i] = reading{at: time.UnixMilli(500 * int64(i)), withheld: 0.25 * float64(min(i, 20))}
+	}
+	require.Contains(t, benchmarkLimit(starved), "withheld 50%")
+	require.Empty(t, benchmarkLimit(starved[10:]))
 }
 
 func TestBadFlagsAreExplained(t *testing.T) {

@@ -57,6 +57,7 @@ func (r *run) detail(rep *report) *account.Part {
 			"points acknowledged": float64(rep.Points), "answers checked": float64(rep.Checked), "answers wrong": float64(rep.Wrong),
 			"audits": float64(rep.Audits.Count), "audits wrong": float64(rep.Audits.Wrong), "audits unanswered": float64(rep.Audits.Refused + rep.Audits.Failed),
 			"pages expected": float64(rep.Pages.Expected), "pages missed": float64(rep.Pages.Missed), "pages false": float64(rep.Pages.False),
+			"rules failing":          float64(rep.FailingRules),
 			"pages falsely resolved": float64(rep.Pages.FalseResolutions), "windows skipped": float64(rep.Pages.SkippedWindows),
 		},
 	}

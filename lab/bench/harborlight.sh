@@ -16,11 +16,11 @@ node() {
 # load RESULTS URLS RECEIVER FRONT PART PARTS [FLAG...]: runs one part of the load. Later flags override these, and $SCENARIO the faults.
 # FRONT is the RECEIVER of one part, which stands for the load balancer. Part 1 has the largest tenant, a fifth of the fleet.
 load() {
-	local results=$1 urls=$2 receiver=$3 front=$4 part=$5 parts=$6 share=(--fill-requests 24 --write-requests 9000)
+	local results=$1 urls=$2 receiver=$3 front=$4 part=$5 parts=$6 fillers=24
 	shift 6
-	[ "$part" != 1 ] || share=(--fill-requests 96 --write-requests 15000)
+	[ "$part" != 1 ] || fillers=96
 	echo $$ >"$results/part-$part.pid"
-	exec tidemark-lab bench --url "$urls" --receiver "$receiver" --front "$front" --part "$part/$parts" "${share[@]}" \
+	exec tidemark-lab bench --url "$urls" --receiver "$receiver" --front "$front" --part "$part/$parts" --fill-requests $fillers --write-requests 15000 \
 		--data "$results" --output "$results/part-$part.json" --profiles "$results/profiles" --timetable "$results/timetable" --audit-all \
 		--scale 30 --rules 400000 --qps 1500 --interval 16800ms --mix host=600,service=295,tenant=100,large=5 --fill 10m \
 		--warmup 60s --duration 3m --scenario "${SCENARIO-kill=120,zone=180}" --victim 5 --zones 3 --recovery 190s "$@" >"$results/part-$part.log" 2>&1

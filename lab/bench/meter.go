@@ -20,6 +20,7 @@ import (
 type reading struct {
 	at                       time.Time
 	servers, client, machine float64
+	withheld                 float64 // from each of the machine's cores, on average
 	resident, anonymous      uint64
 	backlog                  time.Duration
 	queued                   int64         // writes that have waited for a connection, since the run began
@@ -64,6 +65,7 @@ func (m *meter) read(late time.Duration) {
 		stat, _ := proc.Stat()
 		c := stat.CPUTotal
 		r.machine = c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ
+		r.withheld = c.Steal / float64(max(1, len(stat.CPU)))
 	}
 	m.readings = append(m.readings, r)
 }
@@ -140,6 +142,13 @@ func benchmarkLimit(in []reading) string {
 	if late > noticeable {
 		return fmt.Sprintf("its own work waited %v for a core on average; give it more cores, or spread it over machines with --part",
 			late.Round(time.Millisecond))
+	}
+	// A mean over the phase hides this, yet a few such seconds decide a p99.
+	const stretch = 20 // readings
+	for i := stretch; i < len(in); i++ {
+		if share := (in[i].withheld - in[i-stretch].withheld) / in[i].at.Sub(in[i-stretch].at).Seconds(); share > 0.4 {
+			return fmt.Sprintf("its host withheld %.0f%% of its machine for 10 s, at %s", 100*share, in[i].at.Format(time.TimeOnly))
+		}
 	}
 	if queued := in[len(in)-1].queued - in[0].queued; queued > 0 {
 		return fmt.Sprintf("%d writes waited for one of its connections; raise its limit on open files, or use --part", queued)

@@ -93,7 +93,8 @@ func (r *run) meet(ctx context.Context, stage string) time.Time {
 }
 
 // setTimetable fixes when every phase ends, so that the parts, and whoever does the harm on other machines, cannot drift
-// apart. The file has a line for each scenario: its first and last second in Unix time, its name, and its victims' places.
+// apart. The file has a line for each scenario: when to do the harm and undo it in Unix time, its name, and its victims' places.
+// That is a second into each phase, so that the requests which it breaks did not begin in the phase before.
 func (r *run) setTimetable(met time.Time) error {
 	if r.part.of == 0 {
 		return nil
@@ -110,7 +111,7 @@ func (r *run) setTimetable(met time.Time) error {
 			victims = append(victims, strconv.Itoa(node))
 		}
 		name, _, _ := strings.Cut(s.name, "=")
-		fmt.Fprintln(&text, from.Unix(), from.Add(s.length).Unix(), name, strings.Join(victims, ","))
+		fmt.Fprintln(&text, from.Unix()+1, from.Add(s.length).Unix()+1, name, strings.Join(victims, ","))
 		from = from.Add(s.length + r.recovery)
 	}
 	return os.WriteFile(r.timetable, []byte(text.String()), 0o644)

@@ -35,6 +35,7 @@ type report struct {
 	Checked      int              `json:"answers_checked"`
 	Wrong        int              `json:"answers_wrong"`
 	Audits       latency          `json:"audits"`
+	FailingRules int              `json:"rules_failing"` // among those of the audited tenants
 	Points       int64            `json:"points_acknowledged"`
 	DiskBytes    int64            `json:"disk_bytes"`
 	DiskByKind   map[string]int64 `json:"disk_bytes_by_extension"`
@@ -127,7 +128,8 @@ func (r *run) report() *report {
 	if queued := r.client.Queued(); queued > 0 {
 		rep.Problems = append(rep.Problems, fmt.Sprintf("%d writes had to wait for a connection inside the benchmark, where the nodes see them only by their --probes", queued))
 	}
-	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
+	rep.FailingRules = len(r.failingRules.all())
+	rep.Problems = slices.Concat(rep.Problems, rep.Pages.Examples, r.failingRules.problems())
 	for _, page := range rep.Pages.FalsePages[:min(rep.Pages.False, maxFindings)] {
 		rep.Findings = append(rep.Findings, r.attempts.explain(page, r.agents))
 	}
@@ -265,6 +267,9 @@ func (r *report) print(w io.Writer) {
 		r.Checked, r.Wrong, r.Audits.Count-r.Audits.Refused-r.Audits.Failed)
 	fmt.Fprintf(w, "pages:   %d expected, %d missed, %d false, %d false resolutions, %d windows skipped; delay p50 %.0f s, max %.0f s\n",
 		r.Pages.Expected, r.Pages.Missed, r.Pages.False, r.Pages.FalseResolutions, r.Pages.SkippedWindows, r.PageDelay.P50/1000, r.PageDelay.Max/1000)
+	if r.FailingRules > 0 {
+		fmt.Fprintf(w, "rules:   %d of the audited tenants' fail\n", r.FailingRules)
+	}
 	fmt.Fprintf(w, "disk:    %.2f GiB, %.2f bytes for each point and copy, logs included\n", float64(r.DiskBytes)/(1<<30), r.BytesPerPoint)
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "  !", problem)

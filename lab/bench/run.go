@@ -51,6 +51,7 @@ type run struct {
 	writes, queries, probes, audits record
 	slowest                         slowest
 	attempts                        attemptLog
+	failingRules                    record
 	waits                           waitLog
 	noise                           record // the requests of whoever floods the system
 }
@@ -156,14 +157,11 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.loadRules(ctx); err != nil {
 		return err
 	}
-	if err := r.setTimetable(r.meet(ctx, "loaded")); err != nil {
+	if err := r.restoreLimits(ctx); err != nil {
 		return err
 	}
-	// With a shorter interval the point is to exceed what the default limits allow.
-	if r.fleet.Config.Interval >= 15*time.Second && r.scale <= 1 {
-		if err := r.system.configure(ctx, "_default", ingestLimits(nil)); err != nil {
-			return err
-		}
+	if err := r.setTimetable(r.meet(ctx, "loaded")); err != nil {
+		return err
 	}
 	if err := r.servers.confine(); err != nil {
 		return err
@@ -173,26 +171,6 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 		r.conclude(ctx)
 	}
 	return cmp.Or(err, ctx.Err())
-}
-
-const defaultMaxSeries = 2_000_000
-
-// createTenants lifts the limits for the fill, and tells each tenant where its alerts go. As an operator would, it
-// gives each large tenant a limit on series of its own, with half as many again to spare.
-func (r *run) createTenants(ctx context.Context, receiverURL string) error {
-	if err := r.system.configure(ctx, "_default", ingestLimits(0)); err != nil {
-		return err
-	}
-	return forEach(ctx, r.fleet.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
-		own := settings{"alertmanager_urls": []string{receiverURL}}
-		if limit := len(t.Hosts) * fleet.SeriesPerHost * 3 / 2; limit > defaultMaxSeries {
-			own["max_series"] = limit
-		}
-		if r.format == agents.Datadog {
-			own["datadog_normalize_names"] = false // The fleet's labels have capitals.
-		}
-		return r.system.configure(ctx, t.ID, own)
-	})
 }
 
 // fillHistory backfills in rounds, each up to the present, until it has caught up or stops gaining.
@@ -386,6 +364,7 @@ func (r *run) conclude(ctx context.Context) {
 		audits.Go(func() error {
 			if ctx.Err() == nil {
 				r.audit(ctx, t, r.expectation(t))
+				r.auditRules(ctx, t)
 			}
 			return nil
 		})

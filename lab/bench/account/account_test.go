@@ -63,7 +63,8 @@ func TestAQueryIsDividedAlongItsLastCall(t *testing.T) {
 }
 
 // writeRun makes the files of a minute on four nodes. Node 2's host withholds half its cores, and its writes are slow for
-// 20 s. Node 3 is back after a fault, answers from the 6th second, and is ready from the 36th. Node 1 evaluates no window for 30 s.
+// 20 s. Node 3 is back after a fault, answers from the 6th second, and is ready from the 36th, and has
+// applied its log by the 46th. Node 1 evaluates no window for 30 s.
 func writeRun(t *testing.T) (paths []string) {
 	began, urls := time.Unix(1000, 0), []string{"http://a", "http://b", "http://c", "http://d"}
 	write := func(name string, text []byte) {
@@ -91,6 +92,9 @@ func writeRun(t *testing.T) (paths []string) {
 				v[nodeStarted], v[nodeCPU] = 2, 2*(s+2)
 				if s < 36 {
 					delete(v, ready)
+				}
+				if s < 46 {
+					v["tidemark_raft_unapplied_entries"] = 50_000
 				}
 			case node == 3 && s >= 0:
 				v = map[string]float64{cpuBusy: 3 * up, cpuIdle: 5 * up}
@@ -137,6 +141,7 @@ func TestTheReportSaysWhoWasLastAndWhy(t *testing.T) {
 		"| nodes: ready, and every replica led | 0 | 40 | 40 | node 3: the fault's victim |",
 		"| nodes: 99% of writes within 500 ms | 0 | 20 | 20 | node 2: 4.0 cores withheld against 0.0",
 		"| nodes: 99% of windows within 30 s | 0 | 30 | 30 | node 1: like the others, so it waited for them",
+		"| nodes: under 10,000 entries to apply | 0 | 50 | 50 | node 3: the fault's victim |",
 		"| Computing | 6.0 | 18.8 | writes 6.0 |",
 		"| Other programs | 4.0 | 12.5 |",
 		"| Withheld by the hosts | 4.0 | 12.5 |",
@@ -170,7 +175,7 @@ func TestASampleHasTheMachineAndItsNode(t *testing.T) {
 	}))
 	defer node.Close()
 	cmd, path := SampleCommand(), filepath.Join(t.TempDir(), "samples.gz")
-	cmd.SetArgs([]string{"--url", node.URL, path})
+	cmd.SetArgs([]string{"--url", node.URL, "--peer", node.Listener.Addr().String(), path})
 	require.NoError(t, cmd.ExecuteContext(ctx))
 	m, err := readSamples(path)
 	require.NoError(t, err)
@@ -178,6 +183,7 @@ func TestASampleHasTheMachineAndItsNode(t *testing.T) {
 	require.Equal(t, node.URL, last.Name)
 	require.Equal(t, 1500.0, last.Values[`tidemark_a{b="c d"}`])
 	require.Positive(t, last.Values[cpuBusy])
+	require.Positive(t, last.Values[roundTrip])
 	require.NotContains(t, last.Values, ready)
 	require.NotContains(t, last.Values, "# HELP up")
 }

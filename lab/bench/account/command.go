@@ -14,7 +14,7 @@ import (
 
 // SampleCommand returns `tidemark-lab bench sample`.
 func SampleCommand() *cobra.Command {
-	var node string
+	var node, peer string
 	cmd := &cobra.Command{
 		Use:   "sample FILE.gz",
 		Short: "Note every two seconds where this machine's time goes, and its node's metrics, until stopped",
@@ -24,10 +24,11 @@ func SampleCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return errors.Join(keepSampling(cmd.Context(), cmp.Or(node, args[0]), node, file), file.Close())
+			return errors.Join(keepSampling(cmd.Context(), cmp.Or(node, args[0]), node, peer, file), file.Close())
 		},
 	}
 	cmd.Flags().StringVar(&node, "url", "", "this machine's node, if it has one, spelled as in the benchmark's --url")
+	cmd.Flags().StringVar(&peer, "peer", "", "another machine's HOST:PORT, at which nothing need listen, to time the network's round trip")
 	return cmd
 }
 

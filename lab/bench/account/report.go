@@ -87,6 +87,15 @@ func (r *report) requests(index int, p Phase) {
 	if first := r.parts[0]; first.Number == 1 && index < len(first.Phases) {
 		row("queries of part 1, which has the largest tenant", first.Phases[index].Rows[Queries])
 	}
+	var free Histogram
+	for _, part := range r.parts {
+		if index < len(part.Phases) && part.Phases[index].Limit == "" {
+			free.merge(part.Phases[index].Rows[Queries])
+		}
+	}
+	if n := free.count(); 0 < n && n < p.Rows[Queries].count() {
+		row("queries of the parts that were no limit", free)
+	}
 	names := waitNames()
 	r.header(append([]string{"Answered queries waited, mean ms"}, names[:]...)...)
 	for _, among := range []struct {
@@ -191,11 +200,12 @@ func largest(cores map[string]float64, except string, most int) string {
 
 func (r *report) machines(p Phase, uses []use) {
 	r.header("Node", "Cores", "Withheld", "Idle", "Yardstick, µs", "Wait for a core, ms", "GiB", "Million series", "Leads",
-		"Sent, MB/s", "Resent a second", "Disk, MB/s", "Disk busy, %", "Log sync, mean ms", "Writes", "In the node, mean ms", "p99, ms", "Last in queries", "p99, ms")
+		"Round trip, ms", "p90", "Sent, MB/s", "Resent a second", "Disk, MB/s", "Disk busy, %", "Log sync, mean ms", "Writes", "In the node, mean ms", "p99, ms", "Last in queries", "p99, ms")
 	for node, u := range uses {
 		m := r.nodes[node].during(p.From, p.To)
 		writes, queries := p.ByNode[node].Rows[Writes], p.ByNode[node].Rows[Queries]
 		r.row(node, u.node, u.withheld, u.idle+u.disk, int(1000*u.yardstickMs), u.delayMs, u.gib, rank(m.gauge(nodeSeries), 100)/1e6, int(u.leads),
+			1000*rank(m.gauge(roundTrip), 50), 1000*rank(m.gauge(roundTrip), 90),
 			m.rate(sentBytes)/1e6, m.rate(resentSegments), m.rate(diskWritten)/1e6, 100*m.rate(diskBusy), m.meanMs(syncSeconds),
 			writes.count(), m.meanMs(writeSeconds), writes.ms(99), queries.count(), queries.ms(99))
 	}

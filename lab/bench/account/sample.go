@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -38,17 +39,21 @@ const (
 	sentBytes, resentSegments                             = "sent_bytes", "resent_segments"
 	diskBusy, diskWritten                                 = "disk_busy", "disk_written_bytes"
 	yardstick                                             = "yardstick_seconds"
+	roundTrip                                             = "round_trip_seconds"
 	ready                                                 = "ready"
 )
 
-// keepSampling writes a sample every two seconds until ctx ends. node is empty on a machine that has none.
-func keepSampling(ctx context.Context, name, node string, to io.Writer) error {
+// keepSampling writes a sample every two seconds until ctx ends. node and peer may be empty.
+func keepSampling(ctx context.Context, name, node, peer string, to io.Writer) error {
 	packed := gzip.NewWriter(to)
 	client := &http.Client{Timeout: sampleEvery}
 	for agents.Sleep(ctx, time.Until(time.Now().Truncate(sampleEvery).Add(sampleEvery))) {
 		s := sample{At: time.Now(), Name: name, Values: map[string]float64{yardstick: timeYardstick().Seconds()}}
 		if err := s.readMachine(); err != nil {
 			return err
+		}
+		if peer != "" {
+			s.Values[roundTrip] = timeRoundTrip(peer).Seconds()
 		}
 		if node != "" {
 			s.readNode(client, node)
@@ -69,6 +74,15 @@ func timeYardstick() time.Duration {
 	return time.Since(began)
 }
 
+// timeRoundTrip times the network alone, since the peer's kernel accepts or refuses a connection without any program.
+func timeRoundTrip(peer string) time.Duration {
+	began := time.Now()
+	if conn, err := net.DialTimeout("tcp", peer, sampleEvery/4); err == nil {
+		defer conn.Close()
+	}
+	return time.Since(began)
+}
+
 func (s *sample) readMachine() error {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -86,7 +100,8 @@ func (s *sample) readMachine() error {
 	all, _ := proc.AllProcs()
 	for _, p := range all {
 		if stat, err := p.Stat(); err == nil && stat.CPUTime() >= 1 {
-			v[cpuOfProgram+stat.Comm] += stat.CPUTime()
+			name, _, _ := strings.Cut(stat.Comm, "/") // The kernel's workers rename themselves after that.
+			v[cpuOfProgram+name] += stat.CPUTime()
 		}
 	}
 	// A tunnel's bytes pass two interfaces, and a partition's two devices. So the busiest counts, and not their sum.

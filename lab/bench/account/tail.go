@@ -24,13 +24,18 @@ type goal struct {
 func goalsOf(p Phase) []goal {
 	if p.Name == "fill" {
 		return []goal{{"nodes: have 99% of their series", func(m, phase machine) bool {
-			return rank(m.gauge(nodeSeries), 100) < 0.99*rank(phase.gauge(nodeSeries), 100)
+			// A node that hands a replica on has fewer afterwards.
+			soFar := slices.DeleteFunc(slices.Clone(phase), func(s sample) bool { return len(m) == 0 || s.At.After(m[len(m)-1].At) })
+			return rank(soFar.gauge(nodeSeries), 100) < 0.99*rank(phase.gauge(nodeSeries), 100)
 		}}}
 	}
 	silent := func(m machine) bool { return len(m.answered()) < 2 }
 	return []goal{
 		{"nodes: ready, and every replica led", func(m, _ machine) bool {
 			return silent(m) || slices.Contains(m.gauge(ready), 0) || rank(m.gauge("tidemark_raft_leaderless_replicas"), 100) > 0
+		}},
+		{"nodes: under 10,000 entries to apply", func(m, _ machine) bool {
+			return silent(m) || rank(m.gauge("tidemark_raft_unapplied_entries"), 100) >= 10_000
 		}},
 		{"nodes: 99% of writes within 500 ms", func(m, _ machine) bool { return silent(m) || m.over(writeSeconds, "", "0.5") }},
 		{"nodes: 99% of dashboards within 200 ms", func(m, _ machine) bool {
