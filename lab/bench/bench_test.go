@@ -182,6 +182,21 @@ func TestARuleThatFailsIsReported(t *testing.T) {
 	require.Contains(t, r.failingRules.problems()[0], "rule Large of a fails: too many series")
 }
 
+func TestAPartRestoresTheDefaultLimitsAfterThoseOfLargeTenants(t *testing.T) {
+	calls := make(chan string, 10)
+	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		calls <- r.URL.Path + " " + string(body)
+	}))
+	defer node.Close()
+	r := &run{options: options{scale: 30, part: part{1, 1}}, system: newSystem(options{}, []string{node.URL})}
+	r.fleet = fleet.New(fleet.Config{Tenants: 1, Hosts: 50_000, Interval: 15 * time.Second})
+	require.NoError(t, r.restoreLimits(t.Context()))
+	require.Len(t, calls, 2)
+	require.Equal(t, `/admin/tenants/team-0000 {"max_new_series_per_second":30000,"max_points_per_second":540000}`, <-calls)
+	require.Contains(t, <-calls, `/admin/tenants/_default {"max_new_series_per_second":null`)
+}
+
 func TestTheBenchmarkSaysWhenItIsTheLimit(t *testing.T) {
 	require.Empty(t, benchmarkLimit([]reading{{late: time.Millisecond, queued: 5}, {late: 15 * time.Millisecond, queued: 5}}))
 	require.Contains(t, benchmarkLimit([]reading{{late: 20 * time.Millisecond}, {late: 40 * time.Millisecond}}), "waited 30ms for a core")
