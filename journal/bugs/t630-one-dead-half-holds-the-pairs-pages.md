@@ -41,6 +41,8 @@ The manual now tells users to give a pair one source. No fix has been built.
 
 A source would have to be known as nothing but a half, whose every series a punctual partner also sends. The census of sources counts series by their last write, and knows nothing of partners, so that is a new entry in the log. It is not safe by itself either: a half that is cut off can hold a new target that the other cannot reach, as in [T621](t621-a-new-targets-up-does-not-wait.md). Its series would undo an absence. So the release must also know that the partner's `up` has no 0.
 
+We also read through a smaller fix, and did not build it: let the census count a silent half whose partner has gone on as a series that has *moved*. It needs no new entry, but a source has moved once three quarters of its series have. So a half that is only late, and has a quarter of its series alone, would page falsely. And the release would cover `up`, so a 0 of the partner's would page before the late half's 1 has come. A fix must keep the wait for every series without a punctual partner, and for every target that the partner fails to scrape, for as long as the silence lasts.
+
 ## The test
 
 `TestADeadHalfWithItsOwnSourceHoldsNoAbsence` is marked as expected to fail. The stuck half has no test.
