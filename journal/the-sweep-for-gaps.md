@@ -1,6 +1,6 @@
 # Can overdue series take the place of following every sender?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: the sweep [has been removed](following-senders-cheaply.md).
 
 Area: Late data
 

@@ -24,7 +24,35 @@ const (
 )
 
 // tallies are those of one silence.
-type tallies map[model.Partition]watermark.Tally
+type tallies map[model.Partition]tally
+
+type tally struct {
+	watermark.Tally
+	// Hosts are those of the silent series, if the silence asks for them and they could be read.
+	Hosts *hosts `json:"hosts,omitempty"`
+}
+
+// maxSeriesOfAHost bounds the labels that one partition reads for one silence.
+const maxSeriesOfAHost = 20_000
+
+// isBelieved reports whether the source's senders have moved, or all but one host have, whose silence is its own page.
+func (t tally) isBelieved() bool { return t.HasMoved() || (t.Hosts != nil && !t.Hosts.areSeveral()) }
+
+func tallyOf(ctx context.Context, replica Replica, silence watermark.Silence) (_ tally, isCounted bool) {
+	counted := replica.Watermark().TallyOf(silence)
+	if counted == nil {
+		return tally{}, false
+	}
+	t := tally{Tally: *counted}
+	if silence.HostsSince != 0 && t.Silent <= maxSeriesOfAHost {
+		var found hosts
+		kept := watermark.Selection{Tenant: silence.Tenant, Via: model.SourceID(string(silence.Source)), From: silence.HostsSince}
+		if replica.EachKeptTo(ctx, kept, func(l model.Labels) bool { found.add(l); return !found.isFinal() }) == nil {
+			t.Hosts = &found
+		}
+	}
+	return t, true
+}
 
 // A census is a node's memory of its last.
 type census struct {
@@ -35,14 +63,14 @@ type census struct {
 	moved []watermark.Silence
 }
 
-func (p *Proposer) answerCensus(_ context.Context, _ rpc.NodeID, silences []watermark.Silence) ([]tallies, error) {
+func (p *Proposer) answerCensus(ctx context.Context, _ rpc.NodeID, silences []watermark.Silence) ([]tallies, error) {
 	answers := make([]tallies, len(silences))
 	for i, silence := range silences {
 		answers[i] = tallies{}
 		for _, id := range p.partitionsOf(silence.Tenant) {
 			if replica, ok := p.cfg.Replicas.Get(id); ok && replica.Status().Leading {
-				if tally := replica.Watermark().TallyOf(silence); tally != nil {
-					answers[i][id] = *tally
+				if t, isCounted := tallyOf(ctx, replica, silence); isCounted {
+					answers[i][id] = t
 				}
 			}
 		}
@@ -111,14 +139,15 @@ func (p *Proposer) takeCensus(ctx context.Context, silences []watermark.Silence)
 				maps.Copy(all, answer[i])
 			}
 		}
-		if sum, whole := all.sum(p.partitionsOf(silence.Tenant)); whole && sum.HasMoved() {
+		if sum, whole := all.sum(p.partitionsOf(silence.Tenant)); whole && sum.isBelieved() {
 			moved = append(moved, silence)
 		}
 	}
 	return moved
 }
 
-func (t tallies) sum(partitions []model.Partition) (sum watermark.Tally, whole bool) {
+func (t tallies) sum(partitions []model.Partition) (sum tally, whole bool) {
+	sum.Hosts = &hosts{}
 	for _, id := range partitions {
 		part, ok := t[id]
 		if !ok {
@@ -126,6 +155,11 @@ func (t tallies) sum(partitions []model.Partition) (sum watermark.Tally, whole b
 		}
 		sum.Series += part.Series
 		sum.Silent += part.Silent
+		if part.Hosts == nil {
+			sum.Hosts = nil
+		} else if sum.Hosts != nil {
+			sum.Hosts.merge(*part.Hosts)
+		}
 	}
 	return sum, len(partitions) > 0
 }

@@ -3,6 +3,7 @@ package heartbeat_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -452,6 +453,10 @@ func (p *partition) elect() {
 
 func (r replica) DeletedAt(string) uint64 { return 0 }
 func (r replica) Written(string) uint64   { return 1 }
+
+func (r replica) EachKeptTo(context.Context, watermark.Selection, func(model.Labels) bool) error {
+	return errors.ErrUnsupported
+}
 
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)

@@ -25,6 +25,8 @@ type Replica interface {
 	DeletedAt(tenant string) uint64
 	// Written is a number that rises whenever the tenant's points change here. It is never 0.
 	Written(tenant string) uint64
+	// EachKeptTo is shard.Shard's.
+	EachKeptTo(context.Context, watermark.Selection, func(model.Labels) bool) error
 	ProposeWatermark(entry []byte, done func(result any, err error))
 	// ProposeRelease is ProposeWatermark for a release, unless the call that ctx belongs to has been given up.
 	ProposeRelease(ctx context.Context, tenant string, entry []byte, done func(result any, err error))

@@ -19,8 +19,6 @@ import (
 // sampledSeries is how many series of every request are read. The rest are only if the source still seems one machine.
 const sampledSeries = 6
 
-const digits = "0123456789"
-
 // The ways in which a series can name its machine.
 const (
 	byHost = iota
@@ -66,41 +64,35 @@ func machineNamesOf(labels model.Labels) (names machineNames) {
 	if names[byHost] != nil && isScrapedFromWebServer(labels) {
 		names[byHost] = nil
 	}
-	if !hasPod && len(bytes.TrimRight(names[byNode], digits)) == 0 {
+	if !hasPod && len(withoutNumber(names[byNode])) == 0 {
 		names[byNode] = nil // Exporters number a machine's NUMA nodes so.
 	}
 	return names
 }
 
-// A Machine is what one series' labels say of where it is from. A name is nil if there is none.
-type Machine struct {
-	// Host is from any label that names a host, and Instance is without its port.
-	Host, Instance   []byte
-	IsSystemExporter bool
-}
-
-// MachineOf reads a series' labels.
-func MachineOf(labels model.Labels) Machine {
-	names := machineNamesOf(labels)
-	m := Machine{Host: names[byNode], Instance: names[byInstance], IsSystemExporter: systemExporterOf(labels) != ""}
-	if i := slices.IndexFunc(names[:byInstance], func(name []byte) bool { return name != nil }); i >= 0 {
-		m.Host = names[i]
+// host returns the name that any label but `instance` gives the machine, or nil.
+func (n *machineNames) host() []byte {
+	if i := slices.IndexFunc(n[:byInstance], func(name []byte) bool { return name != nil }); i >= 0 {
+		return n[i]
 	}
-	return m
+	return n[byNode]
 }
 
 // isScrapedFromWebServer reports whether a series' label "host" is the Host header of the requests that it counts.
 // An agent that puts its machine's name there pushes without an instance, or has other metrics that show it.
 func isScrapedFromWebServer(labels model.Labels) bool {
-	switch exporter, _, _ := bytes.Cut(labels.Get("__name__"), []byte("_")); string(exporter) {
-	case "nginx", "apache", "caddy", "traefik", "haproxy", "envoy", "varnish":
-		return len(labels.Get("instance")) > 0
+	return kindOf(labels.Get("__name__")) == webServerMetric && len(labels.Get("instance")) > 0
+}
+
+func withoutNumber(text []byte) []byte {
+	for len(text) > 0 && '0' <= text[len(text)-1] && text[len(text)-1] <= '9' {
+		text = text[:len(text)-1]
 	}
-	return false
+	return text
 }
 
 func withoutPort(address []byte) []byte {
-	host, hasPort := bytes.CutSuffix(bytes.TrimRight(address, digits), []byte(":"))
+	host, hasPort := bytes.CutSuffix(withoutNumber(address), []byte(":"))
 	if isBareIPv6 := bytes.IndexByte(host, ':') >= 0 && host[0] != '['; !hasPort || isBareIPv6 {
 		return address
 	}
@@ -121,13 +113,25 @@ func unlessLoopback(name []byte) []byte {
 
 // machineOf returns what a watermark.Heard says of a request's machine. id is the request's, and seed stands for its
 // tenant and source.
-func (l *lookalikes) machineOf(batch []model.Series, id watermark.Identity, seed uint64) uint32 {
-	if len(batch) == 0 {
+func (l *lookalikes) machineOf(r *readRequest, id watermark.Identity, seed uint64) uint32 {
+	if len(r.batch) == 0 {
 		return watermark.NoHost
 	}
-	machine := l.judgeSample(batch, id, seed)
-	if machine == watermark.SeveralHosts || l.swap(seed, machine) || hasSeveralMachines(batch) ||
-		mayShareAName(batch, machineFacts{l, seed}) {
+	var room [sampledSeries]model.Labels
+	sample := sampleOf(r.batch, &room)
+	var all machineNames
+	for _, labels := range r.sampleSpecimens(sample) {
+		if names := machineNamesOf(labels); !all.add(&names) {
+			return watermark.SeveralHosts
+		}
+	}
+	machine := id.Host()
+	if all.hasHost() || all[byInstance] != nil {
+		machine = all.number()
+	}
+	// Most requests end at the first of these tests, since their source's last was another machine's.
+	if machine == watermark.SeveralHosts || l.swap(seed, machine) || l.differs(sample, &all, id, seed) || hasSeveralMachines(r) ||
+		mayShareAName(r.specimens(), machineFacts{l, seed}) {
 		return watermark.SeveralHosts
 	}
 	return machine
@@ -135,11 +139,10 @@ func (l *lookalikes) machineOf(batch []model.Series, id watermark.Identity, seed
 
 // mayShareAName reports whether a source that names one machine has shown a second system, or a second port of a name
 // that could be a gateway's.
-func mayShareAName(batch []model.Series, facts machineFacts) bool {
+func mayShareAName(specimens []model.Labels, facts machineFacts) bool {
 	var otherSystem bool
 	var withOtherPort []byte
-	for i := range batch {
-		labels := batch[i].Labels
+	for _, labels := range specimens {
 		names := machineNamesOf(labels)
 		otherSystem = facts.note(labels, &names) || otherSystem
 		if name := names[byInstance]; name != nil && !names.hasLabel() &&
@@ -151,20 +154,21 @@ func mayShareAName(batch []model.Series, facts machineFacts) bool {
 }
 
 // hasSeveralMachines reads all series, since a gateway may have a few of its hosts' among many of its own.
-func hasSeveralMachines(batch []model.Series) bool {
+func hasSeveralMachines(r *readRequest) bool {
 	var all machineNames
-	for i := range batch {
-		if names := machineNamesOf(batch[i].Labels); !all.add(&names) {
+	specimens := r.specimens()
+	for _, labels := range specimens {
+		if names := machineNamesOf(labels); !all.add(&names) {
 			return true
 		}
 	}
 	switch {
-	case all.hasHost() || !(hasSeveralValues(batch, "instance") || hasSeveralValues(batch, "pod")):
+	case all.hasHost() || !(hasSeveralValues(specimens, "instance") || hasSeveralValues(specimens, "pod")):
 		return false
 	case all[byInstance] == nil:
 		return true
 	}
-	return repeatsAJob(batch)
+	return repeatsAJob(r.batch)
 }
 
 // repeatsAJob reports whether one job has a metric from two ports, or scrapes two pods. A machine's exporters have a
@@ -186,10 +190,10 @@ func repeatsAJob(batch []model.Series) bool {
 	return false
 }
 
-func hasSeveralValues(batch []model.Series, label string) bool {
+func hasSeveralValues(specimens []model.Labels, label string) bool {
 	var known []byte
-	for i := range batch {
-		if value := batch[i].Labels.Get(label); len(known) == 0 {
+	for _, labels := range specimens {
+		if value := labels.Get(label); len(known) == 0 {
 			known = value
 		} else if len(value) > 0 && !bytes.Equal(value, known) {
 			return true
@@ -218,25 +222,6 @@ func (l *lookalikes) comesFromElsewhere(batch []model.Series, target uint16, add
 	}
 	otherTarget := l.swap(xxh3.HashStringSeed("last target", seed), uint32(target))
 	return l.swap(xxh3.HashStringSeed("last address", seed), uint32(xxh3.HashString(address))) && otherTarget
-}
-
-// judgeSample is machineOf by a few of the series.
-func (l *lookalikes) judgeSample(batch []model.Series, id watermark.Identity, seed uint64) uint32 {
-	var room [sampledSeries]model.Labels
-	sample := sampleOf(batch, &room)
-	var all machineNames
-	for i := range sample {
-		if names := machineNamesOf(sample[i]); !all.add(&names) {
-			return watermark.SeveralHosts
-		}
-	}
-	if l.differs(sample, &all, id, seed) {
-		return watermark.SeveralHosts
-	}
-	if !all.hasHost() && all[byInstance] == nil {
-		return id.Host()
-	}
-	return all.number()
 }
 
 // add takes the names of another series, and reports whether they could be the same machine's.

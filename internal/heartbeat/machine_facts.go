@@ -32,16 +32,10 @@ var systemExporters = [...]systemExporter{
 
 // systemExporterOf returns the kind that a series is from, or nothing.
 func systemExporterOf(labels model.Labels) string {
-	metric := labels.Get("__name__")
-	for _, exporter := range systemExporters {
-		for _, prefix := range exporter.prefixes {
-			if bytes.HasPrefix(metric, []byte(prefix)) {
-				return exporter.kind
-			}
-		}
-	}
-	switch {
-	case !isAboutAContainer(labels):
+	switch kind := kindOf(labels.Get("__name__")); {
+	case kind >= systemMetric:
+		return systemExporters[kind-systemMetric].kind
+	case kind != containerMetric || !namesAContainer(labels):
 		return ""
 	case len(labels.Get("name")) > 0:
 		return "cAdvisor"
@@ -49,12 +43,10 @@ func systemExporterOf(labels model.Labels) string {
 	return "an agent"
 }
 
-// isAboutAContainer reports whether a series is a runtime's, about a container that is in no pod.
-func isAboutAContainer(labels model.Labels) bool {
+// namesAContainer reports whether a runtime's series is about a container that is in no pod.
+func namesAContainer(labels model.Labels) bool {
 	has := func(label string) bool { return len(labels.Get(label)) > 0 }
-	metric := bytes.TrimPrefix(labels.Get("__name__"), []byte("docker_"))
-	return bytes.HasPrefix(metric, []byte("container_")) && !has("pod") &&
-		(has("name") || has("container_name") || has("container_label_com_docker_compose_service"))
+	return !has("pod") && (has("name") || has("container_name") || has("container_label_com_docker_compose_service"))
 }
 
 // machineFacts are those of one source.

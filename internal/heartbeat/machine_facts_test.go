@@ -158,7 +158,7 @@ func sourceOfARename(names string, last float64) string {
 	for i, name := range strings.Fields(names) {
 		batch[i].Points = []model.Point{{V: map[string]float64{"old": last, "new": 1}[name]}}
 	}
-	source, _ := newIntake().sites.of(entrance{source: "lb"}, "A", batch, 0)
+	source, _ := newIntake().sites.of(entrance{source: "lb"}, "A", &readRequest{batch: batch}, 0)
 	return source
 }
 

@@ -85,6 +85,6 @@ func BenchmarkMachineOf(b *testing.B) {
 	seen := new(lookalikes)
 	b.ReportAllocs()
 	for b.Loop() {
-		seen.machineOf(batch, watermark.Identity{}, 1)
+		seen.machineOf(&readRequest{batch: batch}, watermark.Identity{}, 1)
 	}
 }

@@ -44,6 +44,9 @@ type survey struct {
 	hasAddress       bool
 	minute           uint8
 
+	last                  machineID
+	hasLast, lastIsShared bool
+
 	jobs []surveyedJob
 	// takenFrom has the last address of each machine that has just moved here.
 	takenFrom []uint16
@@ -75,16 +78,16 @@ func (v *survey) address() uint16 { return uint16(v.origin) }
 
 // read goes by the sample. It reads all of an origin's series once a minute, since a scraper may have a few of its hosts'
 // among many of its own, and whenever a machine has moved.
-func (v *survey) read(sample []model.Labels, batch []model.Series) {
-	for _, labels := range sample {
+func (v *survey) read(sample []model.Labels, r *readRequest) {
+	for _, labels := range r.sampleSpecimens(sample) {
 		v.add(labels)
 	}
 	if stamp := uint32(v.minute) + 1; v.hints.replace(v.origin, stamp) != stamp || len(v.takenFrom) > 0 {
-		for i := range batch {
-			v.add(batch[i].Labels)
+		for _, labels := range r.specimens() {
+			v.add(labels)
 		}
 	}
-	if v.twoSystems != nil && slices.ContainsFunc(batch, endsASystem) {
+	if v.twoSystems != nil && slices.ContainsFunc(r.batch, endsASystem) {
 		v.twoSystems = nil // They may be one machine's old name and its new one.
 	}
 }
@@ -101,7 +104,11 @@ func (v *survey) add(labels model.Labels) {
 	}
 	key := xxh3.Hash(labels.Get("job"))
 	id := machineIDOf(labels, key, names.surest())
-	if v.claim(id); v.isShared(id) {
+	if !v.hasLast || id != v.last { // Most series are of the same machine as the one before.
+		v.claim(id)
+		v.last, v.hasLast, v.lastIsShared = id, true, v.isShared(id)
+	}
+	if v.lastIsShared {
 		return
 	}
 	for way := range names { // Only names of one kind can be compared.
@@ -117,7 +124,7 @@ func (v *survey) add(labels model.Labels) {
 		i, v.jobs = len(v.jobs), append(v.jobs, surveyedJob{key: key})
 	}
 	job := &v.jobs[i]
-	if bytes.HasPrefix(labels.Get("__name__"), []byte("probe_")) {
+	if kindOf(labels.Get("__name__")) == probeMetric {
 		v.hints.mark(key ^ v.origin) // The next sample may have only the job's `up`.
 	}
 	job.probes = v.hints.isMarked(key ^ v.origin)
@@ -187,7 +194,7 @@ func (v *survey) witnesses(isPlace bool) []machineID {
 
 // showsLoneHost reports whether a request is about a machine that has never come with another of its origin, and
 // remembers those that have. If it is a site's after all, its series are awaited as watermark.Strays.
-func (v *survey) showsLoneHost(sample []model.Labels, batch []model.Series) bool {
+func (v *survey) showsLoneHost(sample []model.Labels, r *readRequest) bool {
 	seed := xxh3.HashStringSeed("in company", v.origin)
 	keyOf := func(labels model.Labels) (key uint64, isNamed bool) {
 		names := machineNamesOf(labels)
@@ -201,8 +208,8 @@ func (v *survey) showsLoneHost(sample []model.Labels, batch []model.Series) bool
 		}
 	}
 	if hasNew && inCompany {
-		for i := range batch {
-			if key, isNamed := keyOf(batch[i].Labels); isNamed {
+		for _, labels := range r.specimens() {
+			if key, isNamed := keyOf(labels); isNamed {
 				v.hints.mark(key)
 			}
 		}

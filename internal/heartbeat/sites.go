@@ -80,9 +80,9 @@ func (s *sites) candidates(e entrance, address string, now int64) []string {
 
 // of returns the source of a request with these series, and the sites that it shows to have ended. address is empty if
 // the sender's is not known.
-func (s *sites) of(e entrance, address string, batch []model.Series, now int64) (source string, left []string) {
+func (s *sites) of(e entrance, address string, r *readRequest, now int64) (source string, left []string) {
 	var room [sampledSeries]model.Labels
-	sample, origin, isPlace := sampleOf(batch, &room), address, true
+	sample, origin, isPlace := sampleOf(r.batch, &room), address, true
 	if len(sample) == 0 {
 		return s.at(e, address, now), nil
 	}
@@ -92,8 +92,8 @@ func (s *sites) of(e entrance, address string, batch []model.Series, now int64) 
 		}
 	}
 	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
-	v.read(sample, batch)
-	if !isPlace && v.showsLoneHost(sample, batch) {
+	v.read(sample, r)
+	if !isPlace && v.showsLoneHost(sample, r) {
 		return e.source, nil
 	}
 	left, fromSite := s.takeMachines(e, v.takenFrom)

@@ -65,15 +65,16 @@ func (s *Sender) addressOf(a Addressing) string {
 
 // senderOf returns the source and the machine of a request that has been read.
 func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
+	r := &readRequest{batch: batch}
 	if source = f.source; f.entrance != "" {
 		var left []string
-		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, batch, s.mono())
+		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, r, s.mono())
 		for _, name := range left {
 			s.reportLeft(f, name)
 		}
 	}
 	seed := xxh3.HashStringSeed(source, xxh3.HashString(f.terms.Tenant))
-	if machine = s.lookalikes.machineOf(batch, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
+	if machine = s.lookalikes.machineOf(r, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
 	// A source without a name may be a node that its senders have merely left.

@@ -128,6 +128,11 @@ func (r *Replica) ChangesSince(tenant string, since int64) shard.Changes {
 // Rules returns the state of the rule groups that this partition owns. Callers must only read it.
 func (r *Replica) Rules() *rulestate.State { return r.rules }
 
+// EachKeptTo is shard.Shard.EachKeptTo.
+func (r *Replica) EachKeptTo(ctx context.Context, of shard.WrittenSeries, visit func(model.Labels) bool) error {
+	return r.shard.EachKeptTo(ctx, of, visit)
+}
+
 // Written is shard.Shard.Written.
 func (r *Replica) Written(tenant string) uint64 { return r.shard.Written(tenant) }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/heartbeat/gaps"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -21,25 +20,9 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.time,
 	})
-	sweeper := gaps.New(gaps.Config{
-		Leaders: n.leadersToSweep, Tenant: n.catalog.Tenant, Replicas: n.catalog.Replicas, Network: n.network, Metrics: n.metrics,
-	})
-	n.tasks = append(n.tasks, n.proposer.Run, sweeper.Run)
+	n.tasks = append(n.tasks, n.proposer.Run)
 	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time, Metrics: n.metrics})...)
 	return watermarks
-}
-
-// leadersToSweep returns none while the node is short of processor time, since the sweep decides nothing.
-func (n *node) leadersToSweep() (leaders []gaps.Leader) {
-	if n.clusterVersion().WritesV10() || n.scheduler.Overloaded() {
-		return nil
-	}
-	for _, r := range n.replicas.All() {
-		if r.Status().Leading {
-			leaders = append(leaders, gaps.Leader{Partition: r.ID(), Shard: r.Shard(), Watermark: r.Watermark()})
-		}
-	}
-	return leaders
 }
 
 func (n *node) intakes() (ids []rpc.NodeID) {

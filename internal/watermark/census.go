@@ -1,6 +1,10 @@
 package watermark
 
-import "github.com/harborlight/tidemark/internal/model"
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
 
 // This file lets a tenant's partitions judge together whether a silent source has moved.
 //
@@ -18,6 +22,9 @@ type Silence struct {
 	Source []byte `json:"source"`
 	// Since is when the source was last heard.
 	Since int64 `json:"since"`
+	// HostsSince, unless it is zero, says that the source is one of several nodes to which the tenant writes. Senders
+	// come and go there, so it is believed if its series that were running at that time are one host's.
+	HostsSince int64 `json:"hosts_since,omitempty"`
 }
 
 // A Tally says how many series a silent source had running, and how many of those have not come from another since.
@@ -42,11 +49,23 @@ func (s *State) Silences(silences []Silence) []Silence {
 		}
 		for _, d := range a.team.doubts {
 			if c := d.source; s.mayHaveMoved(d) && s.now >= d.began+censusAfter {
-				silences = append(silences, Silence{a.team.Tenant, []byte(c.name), c.last})
+				silences = append(silences, Silence{a.team.Tenant, []byte(c.name), c.last, s.hostsSince(c)})
 			}
 		}
 	}
 	return silences
+}
+
+// hostsSince leaves a tenant's channels the time to connect again.
+func (s *State) hostsSince(c *source) int64 {
+	isAnotherNode := func(other *source) bool { return other != c && other.isNode() }
+	if s.version < versionLastHosts || !c.isNode() || !slices.ContainsFunc(c.team.sources, isAnotherNode) {
+		return 0
+	}
+	if len(c.team.channels) > 0 && s.now < s.hindered.at+longestRedial {
+		return 0
+	}
+	return c.runningSince()
 }
 
 func (s *State) mayHaveMoved(d *doubt) bool {

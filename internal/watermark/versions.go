@@ -19,4 +19,8 @@ const (
 	versionDatedPauses        = 11
 	versionExactSilences      = 11
 	versionLeapTrials         = 11
+	versionReadingAhead       = 11
+	versionShortOutages       = 11
+	versionLastHosts          = 11
+	versionUnorderedBacklogs  = 11
 )

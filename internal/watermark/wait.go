@@ -166,19 +166,3 @@ func (s *State) waitOf(d *doubt, t Terms) Wait {
 	}
 	return w
 }
-
-// AwaitedTenants returns those that have a Wait, each with the reason of its oldest.
-func (s *State) AwaitedTenants() map[string]string {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	reasons := map[string]string{}
-	for _, a := range s.agenda {
-		if !a.silent && !a.counted {
-			continue
-		}
-		if i := slices.IndexFunc(a.team.doubts, func(d *doubt) bool { return !d.closed }); i >= 0 {
-			reasons[a.team.Tenant] = s.waitOf(a.team.doubts[i], a.team.Terms).Reason
-		}
-	}
-	return reasons
-}

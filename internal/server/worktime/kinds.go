@@ -27,7 +27,6 @@ func kinds() []Kind {
 		{"notices", []string{own + "ruler.(*Scheduler).sendNotices", own + "ruler.(*Scheduler).serveUnpaged", own + "ruler.(*Scheduler).gatherUnpaged"}},
 		{"early_passes", []string{own + "ruler.(*step).evaluateEarly", own + "query/scan.(*execution).runWithLagging", own + "query/scan.(*execution).appendIfLagging"}},
 		{"outlooks", []string{own + "heartbeat.(*Watermarks)", own + "ruler.(*Scheduler).followWatermarks"}},
-		{"sweeps", []string{own + "heartbeat/gaps."}},
 		{"heartbeats", []string{own + "heartbeat."}},
 		{"storage", []string{own + "maintenance/", own + "multiraft/core.(*replica).takeSnapshot", own + "backup."}},
 		{"writes", []string{own + "intake", own + "api/writeapi.", own + "partition.(*Replica).applyWrite"}},

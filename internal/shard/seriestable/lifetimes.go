@@ -59,7 +59,3 @@ func (f SlotFilter) Passes(slot uint32) bool {
 	group := int(slot / slotsPerGroup)
 	return group < len(f) && f[group]
 }
-
-// NewestBits returns the low bits of the newest timestamps in a slot and some that follow. They change with nearly every
-// write, and are far cheaper to read than the records.
-func (r *Table) NewestBits(from uint32) []uint16 { return r.newest.From(from) }

@@ -63,3 +63,32 @@ func TestAThirdOfASourceThatStaysSilentAsTheRestMovesIsAwaited(t *testing.T) {
 		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 	})
 }
+
+// Some hosts know only the first node, and the others go on to the next when that fails, and stay there.
+func TestAHostThatDiesWhileItsOnlyNodeIsAwayPagesOnceThatIsBack(t *testing.T) {
+	type story struct {
+		movers int
+		dark   bool
+	}
+	eachOf(t, map[string]story{"killed": {movers: 1}, "dark": {movers: 2, dark: true}}, func(t *testing.T, s story) {
+		playOutage(t, 3, 1, unwatched, true, likePrometheus, func(w *world) {
+			const away = time.Minute
+			hosts := w.teams[0].agents
+			for _, a := range hosts[s.movers+1:] {
+				a.home = w.nodes[2]
+			}
+			w.Pass(4 * time.Minute)
+			for _, a := range hosts[:s.movers] {
+				a.failsOver = true
+			}
+			dead := hosts[s.movers]
+			w.nodes[0].kill(s.dark)
+			w.After(away, w.nodes[0].start)
+			w.Pass(20 * sec)
+			dead.ended = true
+			w.Pass(away + inTime)
+			requirePaged(w, away+inTime, alertOn{"Silent", dead.host})
+			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+		})
+	})
+}

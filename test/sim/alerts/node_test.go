@@ -125,7 +125,6 @@ func (n *node) start() {
 	n.life = l
 	l.launch(l.ctx, scheduler.Run)
 	l.startHeartbeats()
-	l.startSweeper()
 }
 
 // launch gives each task a nanosecond of its own, so that no two have timers in common.

@@ -1,15 +1,14 @@
-package gaps
+package heartbeat
 
 import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// This file has the one test of labels. Some series are one host's if each has a host label and those are equal.
+// This file tells whether the series that a node's address has been left with are one host's. Some series are one host's if each has a host label and those are equal.
 // Otherwise they need one name in `instance`, no job with two targets that have `up`, and exactly one system exporter if
 // there are several ports. Anything else is several hosts.
 
@@ -50,12 +49,12 @@ type hosts struct {
 }
 
 func (h *hosts) add(labels model.Labels) {
-	m, instance := heartbeat.MachineOf(labels), labels.Get("instance")
-	own := hosts{Host: soleOf(m.Host), Name: soleOf(m.Instance), Instance: soleOf(instance)}
-	if m.Host != nil {
+	names, instance := machineNamesOf(labels), labels.Get("instance")
+	own := hosts{Host: soleOf(names.host()), Name: soleOf(names[byInstance]), Instance: soleOf(instance)}
+	if names.hasLabel() {
 		own.Named = own.Host
 	}
-	if m.IsSystemExporter {
+	if systemExporterOf(labels) != "" {
 		own.System = own.Instance
 	}
 	if string(labels.Get(model.MetricName)) == "up" {
