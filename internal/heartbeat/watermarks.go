@@ -148,8 +148,10 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		for _, s := range slots[1:n] {
 			o = o.Merge(s.Outlook)
 		}
-		o.Written = writtenIn(slots[:n])
-		o.Tenant = w.raise(key(t), o.Tenant)
+		o.Written, o.OnTimeSince = writtenIn(slots[:n]), onTimeSince(slots[:n])
+		if raised := w.raise(key(t), o.Tenant); raised != o.Tenant { // These replicas have yet to apply some writes up to it.
+			o.Tenant, o.OnTimeSince = raised, 0
+		}
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
 		outlooks[i] = o.WithPatience(t.Settings.Patience().Milliseconds())
@@ -167,6 +169,16 @@ func writtenIn(slots []slot) (sum uint64) {
 		sum += s.Written
 	}
 	return sum
+}
+
+func onTimeSince(slots []slot) (since int64) {
+	for _, s := range slots {
+		if s.OnTimeSince == 0 {
+			return 0
+		}
+		since = max(since, s.OnTimeSince)
+	}
+	return since
 }
 
 // raise keeps a watermark from going back when its readings come from other

@@ -243,7 +243,7 @@ func (r reading) after(other reading) bool {
 func encodeReadings(readings []reading) []byte {
 	return codec.AppendProto(nil, &heartbeatpb.Readings{Readings: codec.Convert(readings, func(r reading) *heartbeatpb.Reading {
 		return &heartbeatpb.Reading{
-			Outlook: r.Append(nil), Tick: r.Tick, Written: r.Written, Date: uint32(r.Date),
+			Outlook: r.Append(nil), Tick: r.Tick, Written: r.Written, Date: uint32(r.Date), OnTimeSince: r.OnTimeSince,
 			Waits: codec.Convert(r.Waits, watermark.Wait.ToProto), GivenUp: codec.Convert(r.GivenUp, watermark.Wait.ToProto),
 		}
 	})})
@@ -259,6 +259,7 @@ func decodeReadings(body []byte) ([]reading, error) {
 		r := codec.NewReader(encoded.Outlook)
 		readings[i] = reading{Outlook: watermark.ReadOutlook(r), Tick: encoded.Tick}
 		readings[i].Written, readings[i].Date = encoded.Written, watermark.DateVerdict(encoded.Date)
+		readings[i].OnTimeSince = encoded.OnTimeSince
 		readings[i].Waits = codec.Convert(encoded.Waits, watermark.WaitFromProto)
 		readings[i].GivenUp = codec.Convert(encoded.GivenUp, watermark.WaitFromProto)
 		if err := r.Finish(); err != nil {

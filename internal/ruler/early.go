@@ -26,6 +26,7 @@ const (
 // earlyWork is what a job remembers of its early passes, to know when another is worth running.
 type earlyWork struct {
 	progress rules.EarlyProgress
+	ahead    rules.ReadAhead
 	// There is a new window to evaluate once the outlook's Limit or Unseen passes these.
 	limitDue, unseenDue int64
 	// retryAt is the monotonic time at which to look for awaited series again, or zero if none is.
@@ -43,7 +44,7 @@ func (w *earlyWork) mayBeDue(o *watermark.Outlook, now time.Duration) bool {
 }
 
 func (w *earlyWork) hasNewWindow(o *watermark.Outlook) bool {
-	return o.Limit > w.limitDue || o.Unseen > w.unseenDue
+	return o.Limit > w.limitDue || o.Unseen > w.unseenDue || w.ahead.IsOutdated(o)
 }
 
 // due reports whether a pass is worth running. If only a retry is due and there is no news, it puts that off.
@@ -83,16 +84,10 @@ func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
 
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
-	leave, err := s.admit(ctx, scheduler.EarlyPass)
-	if err != nil {
-		return // This node no longer leads.
-	}
-	defer leave()
 	work := &s.work.early
-	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
-		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
+		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(s.cfg.Clock.Mono()), EditedAt: s.tenantGroups.editedAt(s.id),
 		Holes: s.holes(), Seams: s.seams(), Paces: s.tenantGroups.paces(),
 		Beginnings: s.beginnings(state, true), Confirmation: s.confirmation(), InputsWritten: s.work.confirm.inputsWrittenAt(state),
 		ForNotice: isNoticeNear(&s.outlook, s.work.group.Interval),
@@ -102,6 +97,14 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting, pass.Successor = s.source.EndedAt, s.work.succession.Lasting, s.work.succession.Only
 	}
+	if !s.readAhead(ctx, &pass) {
+		leave, err := s.admit(ctx, scheduler.EarlyPass)
+		if err != nil {
+			return // This node no longer leads.
+		}
+		defer leave()
+	}
+	began := s.cfg.Clock.Mono()
 	if err := s.runEarlyGuarded(ctx, &pass); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)

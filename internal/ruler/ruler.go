@@ -168,7 +168,7 @@ type metrics struct {
 	delay, duration                 prometheus.Histogram
 	evaluations, failures           prometheus.Counter
 	earlyEvaluations, earlyFailures prometheus.Counter
-	gapChecks                       prometheus.Counter
+	gapChecks, readAhead            prometheus.Counter
 	setAside                        *prometheus.CounterVec
 	waits                           *prometheus.CounterVec
 	groups, behind, pages           prometheus.Gauge
@@ -197,6 +197,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		}),
 		earlyEvaluations: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_early_evaluations_total", Help: "Rules evaluated ahead of their tenant's watermark, for the alerts whose series are complete.",
+		}),
+		readAhead: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_reads_ahead_total", Help: "Rules read on time while their tenant's watermark was held. One without a result needs no early evaluation.",
 		}),
 		earlyFailures: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_early_failures_total", Help: "Early passes in which a rule failed. Its alerts wait for another, or for the tenant's watermark.",

@@ -270,6 +270,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
+		s.work.early.ahead.HandOver(s.streak.batch, s.rulesInForce(), s.tenantGroups.graph(), state, &s.outlook)
 	}
 	s.view = nil // It must be no older than what the window has just been told.
 	return nil
@@ -317,6 +318,10 @@ func (s *step) options(ctx context.Context, purpose string, o *watermark.Outlook
 
 // QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.
 func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
+	return s.queryBatch(ctx, "batch", requests, o)
+}
+
+func (s *step) queryBatch(ctx context.Context, purpose string, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
 	var cheap []query.Request
 	var places []int
 	for i, r := range requests {
@@ -329,7 +334,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	if len(cheap) == 0 {
 		return answers, nil
 	}
-	options, err := s.options(ctx, "batch", o)
+	options, err := s.options(ctx, purpose, o)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ type gapQuestion struct {
 // A gap does not age while Tidemark is out of its sender's reach, for as long as the outlook awaits that failure.
 func NewConfirmation(o *watermark.Outlook, after, lateness time.Duration) Confirmation {
 	now := o.Limit
-	for _, failure := range o.OwnFailures() {
+	for _, failure := range o.OutOfReach() {
 		now = min(now, max(failure.From-1, o.Unseen))
 	}
 	span := max(after-lateness, 0).Milliseconds()

@@ -65,6 +65,9 @@ type EarlyPass struct {
 	Confirmation Confirmation
 	// InputsWritten, unless it is 0, is a later window than the group's last for which the rules that it reads have written all.
 	InputsWritten int64
+
+	// quiet is what ReadAhead has found.
+	quiet map[*Rule]bool
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -211,6 +214,10 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 	for _, r := range e.Group.Rules {
 		for _, s := range r.reads {
 			readFirst[s.name] = true
+		}
+		if e.quiet[r] {
+			e.passOverQuiet(r, progress)
+			continue
 		}
 		outlook, ok := e.outlookFor(r)
 		if ok {

@@ -110,13 +110,14 @@ func (s *State) doubtUnsteered() {
 	}
 }
 
-// closePausedDoubts is for a lost intake that has only paused. It has turned away none of the senders that keep to it, and
-// reports the requests that have waited. So their retries are awaited from its loss, as anyone's are, and not from its return.
-func (s *State) closePausedDoubts(in *Intake) {
-	i := slices.IndexFunc(s.rough, func(r *roughSpan) bool { return r.intake == in.ID && r.began == in.LostAt && !r.shut })
+// notePause is for an intake that has only paused, whether or not it was lost meanwhile. It has turned nobody away, and
+// reports the requests that have waited. So retries are awaited from the start of the pause, and not from when that was found.
+func (s *State) notePause(in *Intake) {
+	i := slices.IndexFunc(s.rough, func(r *roughSpan) bool { return r.intake == in.ID && r.began == cmp.Or(in.LostAt, s.now) && !r.shut })
 	if i < 0 {
 		return
 	}
+	s.rough[i].paused = true
 	for _, t := range s.teams {
 		for _, d := range t.lost {
 			if !d.closed && d.lost.unsteered && d.lost.nodes[0] == in.ID && d.began == in.LostAt {

@@ -377,7 +377,7 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 	own.Troubles = make([]Trouble, 0, len(t.doubts))
 	for _, d := range t.doubts {
 		awaited := d.trouble(terms, s.Clock())
-		awaited.Strays = s.straysOf(d)
+		awaited.Strays, awaited.Drops = s.straysOf(d), s.keptSendersWaiting(d)
 		mark := awaited.From - 1
 		own.Tenant = min(own.Tenant, mark)
 		own.Troubles = append(own.Troubles, awaited)

@@ -18,6 +18,9 @@ const unknownFrom, unknownTo = math.MaxInt64 / 2, 0
 // defaultExportInterval is an SDK's, and that of a series whose points are too few to show another.
 const defaultExportInterval = minute
 
+// exportTimeout is how long an SDK waits for an answer. Its next interval may begin only then.
+const exportTimeout = 10 * second
+
 // Dropped returns a series' gaps that are Tidemark's fault: the missing points were due in one of the outlook's
 // Outages, and the sender may not have kept them. Some may be only edges.
 func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
@@ -32,7 +35,9 @@ func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
 	for i := 1; i < len(e.Times); i++ {
 		last, next := e.Times[i-1], e.Times[i]
 		isGap := next-last > usual*3/2 && e.awaitsPointAfter(i-1)
-		explains := func(s Span) bool { return s.From <= last+step && next-step <= s.To }
+		// A connection that an outage has left dead costs the next export, even if that is due after the outage.
+		lacksOne := next-last <= interval+exportTimeout+step
+		explains := func(s Span) bool { return s.From <= last+step && (next-step <= s.To || (lacksOne && last <= s.To)) }
 		switch {
 		case e.Delta && isGap:
 			gaps = o.appendInOutages(gaps, Span{From: last + 1, To: next - 1}, step)
@@ -120,10 +125,40 @@ func (s *State) isOutage(t *trouble, terms Terms) bool {
 	return t.kind == Refused && t.until-terms.Horizon-t.origin.since >= leastRefused && s.version >= versionSources
 }
 
+// keptSendersWaiting reports whether a doubt's senders may have kept to a lost node until an SDK gave up.
+func (s *State) keptSendersWaiting(d *doubt) bool {
+	until := s.Clock()
+	if d.closed {
+		until = d.quietTo
+	}
+	return s.version >= versionShortOutages && d.lost != nil && d.lost.unsteered && until-d.began >= leastRefused
+}
+
+// mayCostExports reports whether a request may have hung or failed in a span until an SDK gave up. A node whose process has
+// ended fails its requests at once, and their retries go elsewhere.
+func (s *State) mayCostExports(r *roughSpan) bool {
+	if s.version < versionShortOutages || r.shut {
+		return false
+	}
+	i, known := s.find(r.intake)
+	hasHung := r.cause == intakeSilent && !r.paused && s.now-r.began >= leastRefused && !(known && s.intakes[i].Ended)
+	return hasHung || r.cause == probesFailed
+}
+
 // OwnFailures returns the spans, up to the present, in which Tidemark may have failed the requests of any sender.
-func (o *Outlook) OwnFailures() (spans []Span) {
+func (o *Outlook) OwnFailures() []Span {
+	return o.spansOf(func(t Trouble) bool { return t.Own || t.Drops })
+}
+
+// OutOfReach returns those of OwnFailures in which no retry could help.
+func (o *Outlook) OutOfReach() []Span { return o.spansOf(func(t Trouble) bool { return t.Own }) }
+
+func (o *Outlook) spansOf(counts func(Trouble) bool) (spans []Span) {
 	for _, t := range o.Troubles {
-		if t.Own {
+		if t.Drops && t.FreshHoles { // Its node is still away, and channels take a while to leave it.
+			t.To += longestRedial
+		}
+		if counts(t) {
 			spans = append(spans, Span{From: t.From, To: min(t.To, o.Limit+o.Lateness)})
 		}
 	}

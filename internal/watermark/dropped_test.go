@@ -68,6 +68,7 @@ func excuses(outages []Span, last, next int64) bool {
 
 func newRigWithAChannel(t *testing.T) (*rig, Terms, []*host) {
 	r, a := newCurrentRig(t)
+	r.state.version = versionShortOutages
 	hosts := r.add(a, "eu", 10)
 	r.pass(3 * minute)
 	r.beats[0].Holds = []Hold{{Terms: a, Kind: Channel, From: r.now, To: r.now, Seen: r.now, Until: r.now + ChannelNews}}
@@ -77,9 +78,6 @@ func newRigWithAChannel(t *testing.T) (*rig, Terms, []*host) {
 }
 
 func TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts(t *testing.T) {
-	if knownbug.Open(t, "T1322", "away for") {
-		return
-	}
 	for away := int64(20 * second); away <= 2*minute; away += 5 * second {
 		r, a, stuck := newRigWithAChannel(t)
 		lostAt := r.now
@@ -96,9 +94,6 @@ func TestTheLossOfAChannelsNodeIsAnOutageHoweverLongItLasts(t *testing.T) {
 }
 
 func TestAChannelThatLeavesADarkNodeHasAGap(t *testing.T) {
-	if knownbug.Open(t, "T1322", "the gap pages") {
-		return
-	}
 	r, a, stuck := newRigWithAChannel(t)
 	lostAt := r.now
 	stop(stuck, true)
@@ -109,11 +104,9 @@ func TestAChannelThatLeavesADarkNodeHasAGap(t *testing.T) {
 }
 
 func TestAConnectionToADarkNodeCostsOneExport(t *testing.T) {
-	if knownbug.Open(t, "T1322", "keeps nobody waiting") {
-		return
-	}
 	for _, ended := range []bool{false, true} {
 		r, a := newCurrentRig(t)
+		r.state.version = versionShortOutages
 		r.add(a, "eu", 10)
 		r.pass(3 * minute)
 		lostAt := r.now

@@ -135,7 +135,7 @@ func (e *evidence) roughSpanToProto(r *roughSpan) *watermarkpb.RoughSpan {
 		}
 	}
 	return &watermarkpb.RoughSpan{
-		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut, Hanging: r.hanging,
+		Cause: uint32(r.cause), Intake: uint64(r.intake), Name: []byte(r.name), Shut: r.shut, Hanging: r.hanging, Paused: r.paused,
 		Clock: r.clock, Began: r.began, End: r.end.toProto(),
 		Inherited: codec.ConvertMap(inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
 			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
@@ -148,7 +148,7 @@ func (d *decoder) roughSpan(m *watermarkpb.RoughSpan, e *evidence) *roughSpan {
 		d.fail("a rough span of unknown cause %d", m.Cause)
 	}
 	r := &roughSpan{
-		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging,
+		cause: roughCause(m.Cause), intake: rpc.NodeID(m.Intake), name: string(m.Name), shut: m.Shut, hanging: m.Hanging, paused: m.Paused,
 		clock: m.Clock, began: m.Began, end: momentFromProto(m.End),
 	}
 	for _, h := range m.Inherited {

@@ -205,6 +205,9 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 		c.Detail = fmt.Sprintf("%s has not yet acknowledged a request of sender %s", intake, o.sender)
 	case Backlog:
 		c.Reason = ReasonBacklog
+		if p.outageEnd != 0 {
+			mark = p.own.mark
+		}
 		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", o.sender, span(s.Clock()-mark), intake)
 		if o.reason == HoldQueue {
 			c.Detail = fmt.Sprintf("writes may be waiting in a gateway or a load balancer in front of %s: %s", intake, o.detail)

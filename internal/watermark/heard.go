@@ -111,6 +111,9 @@ func (s *State) applyReports(tick *Tick) {
 	slices.SortStableFunc(tick.Reports, func(a, b Report) int { return cmp.Compare(a.At, b.At) })
 	for _, r := range tick.Reports {
 		t := s.teamOf(r.Terms)
+		if t.Lateness != r.Lateness { // Writes have been measured by another.
+			s.noteLate(t.Tenant)
+		}
 		t.Lateness, t.Horizon = r.Lateness, r.Horizon
 		if c := s.sourceOf(t, r.Name, r.Token); c != nil || r.Token == "" {
 			tick.SerialReports = append(tick.SerialReports, SerialReport{cmp.Or(c, t.whole()).serial, r.Heard})

@@ -25,6 +25,8 @@ type Trouble struct {
 	FreshHoles bool `json:",omitempty"`
 	// Own says that Tidemark was out of reach or kept refusing, so that no retry could help. Version 8 never says so.
 	Own bool `json:",omitempty"`
+	// Drops says that only some of the ways in were broken, but for long enough that an SDK may have given up. It needs cluster version 11.
+	Drops bool `json:",omitempty"`
 	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
 	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
@@ -68,6 +70,9 @@ type Outlook struct {
 	Written uint64 `json:"-"`
 	// ReleasedAt is when the tenant was last released. Only the outlook of one partition has it. Append and Merge leave it out.
 	ReleasedAt int64 `json:"-"`
+	// OnTimeSince is when a write last came later than the lateness, or zero if that is not known: see IsOnTimeSince.
+	// Append and Merge leave it out.
+	OnTimeSince int64 `json:"-"`
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
@@ -207,6 +212,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o = s.addTrial(s.addDoubts(s.addRough(o, t), t), t)
 	o.ReleasedAt = s.releases[t.Tenant]
+	o.OnTimeSince = s.onTimeSince(t)
 	return o
 }
 
@@ -222,7 +228,7 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	case len(t.newSeries) > 0: // All the known series of its request were stored.
 		awaited.NoHoles = true
 	case t.kind == Backlog: // Its sender's parallel requests have had a horizon to arrive.
-		awaited.NoHoles = t.to < horizonAgo
+		awaited.NoHoles = t.to < horizonAgo && t.outageEnd == 0
 	case t.request.unread && t.request.Prefix == 0: // A sender that gets no further than its headers gets nothing else through either.
 		awaited.NoHoles = awaited.Stuck && t.to < horizonAgo
 	}
@@ -263,7 +269,7 @@ func (o *Outlook) Append(b []byte) []byte {
 	})
 	return codec.AppendList(b, o.Troubles, func(b []byte, t Trouble) []byte {
 		b = t.Identity.append(codec.AppendVarints(b, o.Limit-t.From, t.To-t.From))
-		return t.appendFlags(codec.AppendBool(b, t.NoHoles))
+		return t.appendFlags(b)
 	})
 }
 
@@ -279,8 +285,21 @@ const (
 	flagStrays
 )
 
+// Those of the byte before.
+const (
+	flagNoHoles = 1 << iota
+	flagDrops
+)
+
 func (t *Trouble) appendFlags(b []byte) []byte {
 	var flags byte
+	if t.NoHoles {
+		flags |= flagNoHoles
+	}
+	if t.Drops {
+		flags |= flagDrops
+	}
+	b, flags = append(b, flags), 0
 	if t.Stuck {
 		flags |= flagStuck
 	}
@@ -314,6 +333,11 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 
 func (t *Trouble) readFlags(r *codec.Reader) {
 	flags := r.Byte()
+	if flags > flagNoHoles|flagDrops {
+		r.Fail("a trouble has the unknown flags %d", flags)
+	}
+	t.NoHoles, t.Drops = flags&flagNoHoles != 0, flags&flagDrops != 0
+	flags = r.Byte()
 	t.FreshHoles = flags&flagFreshHoles != 0
 	t.Own = flags&flagOwn != 0
 	t.Stuck = flags&flagStuck != 0
@@ -345,7 +369,7 @@ func ReadOutlook(r *codec.Reader) Outlook {
 	})
 	o.Troubles = codec.ReadList(r, func(r *codec.Reader) Trouble {
 		from := o.Limit - r.Varint()
-		t := Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r), NoHoles: r.Bool()}
+		t := Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r)}
 		t.readFlags(r)
 		return t
 	})

@@ -45,7 +45,9 @@ func TestSeriesWatermark(t *testing.T) {
 		"even, with a hole as its timer is restarted":   {times: slices.Concat(every(4, 0, 108), []int64{114_400}, every(4, 119, 203)), want: 111, awaited: true},
 		"so uneven that a step could be two":            {times: byTurns(3, 7, 200), want: 150},
 		"no points lately":                              {want: 150},
-		"born lately":                                   {times: every(4, 160, 200), want: 150},
+		"born long after the trouble":                   {times: every(4, 160, 200), want: 200},
+		"the same, as its sender catches up":            {times: every(4, 160, 200), at: 216, lag: 56, want: 100, awaited: true},
+		"born lately":                                   {times: every(20, 160, 200), want: 150},
 		"born before Unseen":                            {times: every(4, 140, 200), want: 200},
 		"too few points to know the interval":           {times: every(100, 0, 200), want: 101, awaited: true},
 	} {

@@ -60,6 +60,8 @@ type roughSpan struct {
 	shut   bool
 	// hanging says that the intake may be cut off, and keep a request waiting before it refuses it.
 	hanging bool
+	// paused says that the intake has only stood still for seconds, so that whatever failed has hung since the span began.
+	paused bool
 	// clock is the partition's when the span began, and began the time of that tick. end is its last sign.
 	clock, began int64
 	end          moment
@@ -109,7 +111,7 @@ func (s *State) noteRough(cause roughCause, in *Intake, shut bool) {
 		r.cause, r.shut, r.clock, r.began = cause, shut, s.Clock(), s.now
 		s.passOnTroubles(r)
 	}
-	r.end, r.hanging = s.thisMoment(), cause == intakeSilent
+	r.end, r.hanging, r.paused = s.thisMoment(), cause == intakeSilent, false
 	if cause == mostRefused {
 		r.end.at++ // The clock may reach this tick's time, and the next tick must still find the span going on.
 	}
@@ -170,6 +172,9 @@ func (s *State) timer(horizon int64) timer {
 
 // lastFailure allows for a request that hangs first, unless the horizon does so already.
 func (r *roughSpan) lastFailure(horizon int64) moment {
+	if r.paused {
+		return r.end.after(-max(min(r.end.at-r.clock-second, horizon-ampleHorizon+lastRefusal, lastRefusal), 0))
+	}
 	if !r.hanging || horizon == 0 {
 		return r.end
 	}
@@ -213,8 +218,9 @@ func (s *State) addRough(o Outlook, t Terms) Outlook {
 		if n := len(rough.Troubles); n > 0 && rough.Troubles[n-1].From <= span.To {
 			rough.Troubles[n-1].From = min(rough.Troubles[n-1].From, span.From)
 			rough.Troubles[n-1].Own = rough.Troubles[n-1].Own || r.shut
+			rough.Troubles[n-1].Drops = rough.Troubles[n-1].Drops || s.mayCostExports(r)
 		} else {
-			rough.Troubles = append(rough.Troubles, Trouble{Span: span, Own: r.shut})
+			rough.Troubles = append(rough.Troubles, Trouble{Span: span, Own: r.shut, Drops: s.mayCostExports(r)})
 		}
 	}
 	if rough.Troubles == nil {

@@ -199,8 +199,10 @@ func (o *Outlook) awaitsEarlierPoints(e Evidence, spacing int64) bool {
 // firstOpenGap is Series for one that has points, and no earlier ones that are known to be on their way.
 func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awaited bool) {
 	// A series can have holes only if its own sender has failed.
-	mayHaveHoles := len(o.Troubles) == 0 || slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.mayConcern(e) })
 	catchingUp := o.catchingUp(e)
+	mayHaveHoles := len(o.Troubles) == 0 || slices.ContainsFunc(o.Troubles, func(t Trouble) bool {
+		return t.mayConcern(e) && (catchingUp || !t.endedBefore(e))
+	})
 	watermark = o.Limit
 	if mayHaveHoles && e.Times[0]-spacing > o.Unseen {
 		watermark = o.Unseen // The first points of a new series may come last.
@@ -226,6 +228,19 @@ func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awai
 		}
 	}
 	return watermark, false
+}
+
+// endedBefore reports whether a series has begun so long after a trouble that the point before its first was not in that.
+// A sender that is stuck or silent may have stopped anywhere, and deltas keep no time.
+func (t Trouble) endedBefore(e Evidence) bool {
+	if len(e.Times) < 2 || t.Stuck || t.Strangers || t.Via != 0 || e.Delta {
+		return false
+	}
+	var longest int64
+	for i := 1; i < len(e.Times); i++ {
+		longest = max(longest, e.Times[i]-e.Times[i-1])
+	}
+	return e.Times[0]-2*longest > t.To
 }
 
 // A gap is a span in which a series could have another point.

@@ -21,6 +21,8 @@ func (s *State) Snapshot() []byte {
 		Losses:   codec.Convert(s.losses, (*loss).toProto),
 		Releases: codec.ConvertMap(s.releases, releaseToProto),
 		Trials:   codec.ConvertMap(s.trials, trialToProto),
+
+		LateWrites: s.late.toProto(), LateWritesSince: s.late.knownSince,
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(s.troubles)) {
 		for _, t := range s.troubles[tenant] {
@@ -50,7 +52,10 @@ func Restore(snapshot []byte) (*State, error) {
 	s := New()
 	s.clock.Store(m.Clock)
 	s.heard.Store(m.Clock + m.Evidence.GetClockLag())
-	s.now = m.Now
+	s.now, s.late.knownSince = m.Now, m.LateWritesSince
+	for _, l := range m.LateWrites {
+		s.late.at[string(l.Tenant)] = l.At
+	}
 	s.version = release.Version(m.Version)
 	s.longestHorizon = m.LongestHorizon
 	s.intakesVersion = m.IntakesVersion
@@ -103,7 +108,7 @@ func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
 	r, o := &t.request, &t.origin
 	return &watermarkpb.Trouble{
 		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Until: t.until,
-		Identity: t.identity.pack(), NewSeries: t.newSeries.toProto(), Backlog: t.backlog.toProto(),
+		Identity: t.identity.pack(), NewSeries: t.newSeries.toProto(), Backlog: t.backlog.toProto(), OutageEnd: t.outageEnd,
 		Upload: r.Upload.toProto(), Unread: r.unread, Retried: r.retried, GrownTo: r.grownTo,
 		Since: o.since, Intake: uint64(o.intake), Sender: []byte(o.sender), Reason: []byte(o.reason), Detail: []byte(o.detail),
 	}
@@ -112,7 +117,7 @@ func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
 func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 	return &trouble{
 		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, until: m.Until,
-		identity: unpackIdentity(m.Identity), newSeries: codec.Convert(m.NewSeries, d.pattern), backlog: backlogFromProto(m.Backlog),
+		identity: unpackIdentity(m.Identity), newSeries: codec.Convert(m.NewSeries, d.pattern), backlog: backlogFromProto(m.Backlog), outageEnd: m.OutageEnd,
 		request: request{Upload: uploadFromProto(m.Upload), unread: m.Unread, retried: m.Retried, grownTo: m.GrownTo},
 		origin:  origin{since: m.Since, intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail)},
 	}

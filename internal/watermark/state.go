@@ -116,6 +116,7 @@ type State struct {
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
 	trials         map[string]*trial                // by tenant
+	late           lateWrites
 	evidence
 	// earlierLeaps are those of the last tick.
 	earlierLeaps []timeline.Leap
@@ -166,7 +167,7 @@ func newEvidence(lastSerial uint64) evidence {
 func New() *State {
 	return &State{
 		troubles: map[string][]*trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{},
-		trials: map[string]*trial{}, evidence: newEvidence(0),
+		trials: map[string]*trial{}, late: newLateWrites(), evidence: newEvidence(0),
 	}
 }
 
@@ -435,6 +436,7 @@ func (s *State) rewind(to int64) {
 	clear(s.troubles)
 	clear(s.releases)
 	clear(s.lateStreams)
+	s.late = newLateWrites()
 	if s.version < versionSources {
 		s.recordOutage()
 		return

@@ -18,7 +18,7 @@ func (o *Outlook) IsSilence(t Trouble) bool {
 		if t.Via == model.AnySource || model.WithSites(t.Via) == w.Trouble.Via {
 			w.Trouble.Via = t.Via
 		}
-		t.Span, t.Strays = w.Trouble.Span, w.Trouble.Strays
+		t.Span, t.Strays, t.Drops = w.Trouble.Span, w.Trouble.Strays, w.Trouble.Drops
 		return t == w.Trouble
 	})
 }

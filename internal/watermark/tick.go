@@ -66,6 +66,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	}
 	s.judgeTrials(shard, s.now/lookEvery != before/lookEvery)
 	s.expireTroubles()
+	s.watchLateWrites(s.now/minute != before/minute)
 	if s.now/minute != before/minute {
 		s.sizeSources(shard)
 		s.expireTeams()
@@ -110,8 +111,8 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 	default:
 		s.noteAway(in, intakeRestarted, shard)
 	}
-	if in.LostAt != 0 && in.Epoch != hb.Epoch && in.Epoch == hb.Resumes && s.version >= versionDatedPauses {
-		s.closePausedDoubts(in)
+	if in.Epoch != hb.Epoch && in.Epoch == hb.Resumes && s.version >= versionDatedPauses {
+		s.notePause(in)
 	}
 	in.Epoch, in.At, in.Through, in.Unready, in.Leaving = hb.Epoch, hb.At, hb.Through, hb.Unready, hb.Leaving
 	in.Name, in.Zone = cmp.Or(hb.Name, in.Name), hb.Zone

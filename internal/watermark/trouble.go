@@ -35,6 +35,8 @@ type trouble struct {
 	// What happens to its request or its backlog can end the trouble sooner or later.
 	request request
 	backlog backlog
+	// outageEnd, unless it is zero, says that from is that of an outage which ended then: see backlog_order.go.
+	outageEnd int64
 
 	origin origin
 }
@@ -95,6 +97,9 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 		origin:  origin{since: h.Seen, sender: h.Sender, reason: h.Reason, detail: h.Detail},
 	}
 	t.from, t.own = s.beginning(&h, current)
+	if o := s.outageBehind(&h); !trails {
+		t.from, t.outageEnd = t.from.lower(o.from), o.end
+	}
 	if h.Kind == Refused {
 		t.to = h.Until
 	}
@@ -179,6 +184,9 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 		s.addCrowdHold(&h, intake)
 		return
 	}
+	if h.Kind == Backlog && h.Reason != HoldQueue && h.Seen-h.From >= h.Lateness {
+		s.noteLate(h.Tenant) // So the partition that has the rules knows of it, wherever the points went.
+	}
 	if len(h.Streams) > 0 {
 		s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	}
@@ -220,7 +228,7 @@ func (o *origin) continueFrom(old *origin) {
 
 // isCoveredBy reports whether the other trouble awaits all that this one does, for at least as long.
 func (t *trouble) isCoveredBy(other *trouble) bool {
-	if other.until < t.until || other.to < t.to {
+	if other.until < t.until || other.to < t.to || (other.outageEnd < t.outageEnd && other.kind != Refused) {
 		return false
 	}
 	asStrict := (other.kind == t.kind && other.isUncompared() == t.isUncompared()) || other.kind == Refused
@@ -276,7 +284,7 @@ func (t *trouble) absorb(other *trouble) {
 	t.from = t.from.lower(other.from)
 	t.own = t.own.lower(other.own)
 	t.to = max(t.to, other.to)
-	t.until = max(t.until, other.until)
+	t.until, t.outageEnd = max(t.until, other.until), max(t.outageEnd, other.outageEnd)
 	t.identity = t.identity.Common(other.identity)
 	t.request.retried = t.request.retried && other.request.retried
 	t.request.Prefix = 0

@@ -581,7 +581,9 @@ type Reading struct {
 	// So has it this number, which rises whenever the tenant's points change in the partition.
 	Written uint64 `protobuf:"varint,15,opt,name=written,proto3" json:"written,omitempty"`
 	// From cluster version 11 on, 1 if some of the tenant's senders have yet to confirm a leap of the date, and 2 if some stay behind it.
-	Date          uint32 `protobuf:"varint,5,opt,name=date,proto3" json:"date,omitempty"`
+	Date uint32 `protobuf:"varint,5,opt,name=date,proto3" json:"date,omitempty"`
+	// From cluster version 11 on, and unless it is 0, since when all of the tenant's writes to the partition have been on time.
+	OnTimeSince   int64 `protobuf:"varint,6,opt,name=on_time_since,json=onTimeSince,proto3" json:"on_time_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *Reading) GetDate() uint32 {
 	return 0
 }
 
+func (x *Reading) GetOnTimeSince() int64 {
+	if x != nil {
+		return x.OnTimeSince
+	}
+	return 0
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -709,14 +718,15 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12\x12\n" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\"C\n" +
 	"\bReadings\x127\n" +
-	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xca\x01\n" +
+	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xee\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\aoutlook\x18\x01 \x01(\fR\aoutlook\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12.\n" +
 	"\x05waits\x18\x03 \x03(\v2\x18.tidemark.watermark.WaitR\x05waits\x123\n" +
 	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x12\x18\n" +
 	"\awritten\x18\x0f \x01(\x04R\awritten\x12\x12\n" +
-	"\x04date\x18\x05 \x01(\rR\x04dateB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\x04date\x18\x05 \x01(\rR\x04date\x12\"\n" +
+	"\ron_time_since\x18\x06 \x01(\x03R\vonTimeSinceB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once

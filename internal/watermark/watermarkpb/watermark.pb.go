@@ -1070,9 +1070,12 @@ type Snapshot struct {
 	// From cluster version 9 on, this takes the place of losses and longest_horizon.
 	Evidence *Evidence `protobuf:"bytes,11,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// They need cluster version 11.
-	Trials        []*Trial `protobuf:"bytes,12,rep,name=trials,proto3" json:"trials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Trials []*Trial `protobuf:"bytes,12,rep,name=trials,proto3" json:"trials,omitempty"`
+	// So do these: when each tenant last had a write that came later than its lateness, and since when all such are listed.
+	LateWrites      []*Release `protobuf:"bytes,13,rep,name=late_writes,json=lateWrites,proto3" json:"late_writes,omitempty"`
+	LateWritesSince int64      `protobuf:"varint,14,opt,name=late_writes_since,json=lateWritesSince,proto3" json:"late_writes_since,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1187,6 +1190,20 @@ func (x *Snapshot) GetTrials() []*Trial {
 		return x.Trials
 	}
 	return nil
+}
+
+func (x *Snapshot) GetLateWrites() []*Release {
+	if x != nil {
+		return x.LateWrites
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLateWritesSince() int64 {
+	if x != nil {
+		return x.LateWritesSince
+	}
+	return 0
 }
 
 // A Trial lasts until a tenant's sources have confirmed a leap of the date.
@@ -1627,15 +1644,17 @@ type RoughSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 is an intake's silence, 1 its new epoch, 2 its goodbye, 3 a time without any, 4 failed probes,
 	// 5 hanging probes, 6 a split, and from cluster version 11 on 7 an intake that refuses most tenants.
-	Cause         uint32       `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
-	Intake        uint64       `protobuf:"fixed64,2,opt,name=intake,proto3" json:"intake,omitempty"`
-	Name          []byte       `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Shut          bool         `protobuf:"varint,4,opt,name=shut,proto3" json:"shut,omitempty"`
-	Clock         int64        `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	Began         int64        `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
-	End           *Moment      `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
-	Inherited     []*Inherited `protobuf:"bytes,8,rep,name=inherited,proto3" json:"inherited,omitempty"`
-	Hanging       bool         `protobuf:"varint,9,opt,name=hanging,proto3" json:"hanging,omitempty"`
+	Cause     uint32       `protobuf:"varint,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Intake    uint64       `protobuf:"fixed64,2,opt,name=intake,proto3" json:"intake,omitempty"`
+	Name      []byte       `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Shut      bool         `protobuf:"varint,4,opt,name=shut,proto3" json:"shut,omitempty"`
+	Clock     int64        `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Began     int64        `protobuf:"varint,6,opt,name=began,proto3" json:"began,omitempty"`
+	End       *Moment      `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
+	Inherited []*Inherited `protobuf:"bytes,8,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Hanging   bool         `protobuf:"varint,9,opt,name=hanging,proto3" json:"hanging,omitempty"`
+	// From cluster version 11 on, it is a short pause, in which requests have only hung.
+	Paused        bool `protobuf:"varint,10,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1729,6 +1748,13 @@ func (x *RoughSpan) GetInherited() []*Inherited {
 func (x *RoughSpan) GetHanging() bool {
 	if x != nil {
 		return x.Hanging
+	}
+	return false
+}
+
+func (x *RoughSpan) GetPaused() bool {
+	if x != nil {
+		return x.Paused
 	}
 	return false
 }
@@ -2601,15 +2627,17 @@ type Trouble struct {
 	Unread bool     `protobuf:"varint,8,opt,name=unread,proto3" json:"unread,omitempty"`
 	Upload *Upload  `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Label sets in their canonical encoding.
-	NewSeries     [][]byte `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
-	Backlog       *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Intake        uint64   `protobuf:"fixed64,12,opt,name=intake,proto3" json:"intake,omitempty"`
-	Sender        []byte   `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
-	Reason        []byte   `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        []byte   `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
-	Identity      uint32   `protobuf:"varint,16,opt,name=identity,proto3" json:"identity,omitempty"`
-	Retried       bool     `protobuf:"varint,17,opt,name=retried,proto3" json:"retried,omitempty"`
-	GrownTo       int64    `protobuf:"varint,18,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
+	NewSeries [][]byte `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	Backlog   *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Intake    uint64   `protobuf:"fixed64,12,opt,name=intake,proto3" json:"intake,omitempty"`
+	Sender    []byte   `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
+	Reason    []byte   `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail    []byte   `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
+	Identity  uint32   `protobuf:"varint,16,opt,name=identity,proto3" json:"identity,omitempty"`
+	Retried   bool     `protobuf:"varint,17,opt,name=retried,proto3" json:"retried,omitempty"`
+	GrownTo   int64    `protobuf:"varint,18,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
+	// From cluster version 11 on, and unless it is 0, the end of the outage whose backlog this is, and whose from it has.
+	OutageEnd     int64 `protobuf:"varint,19,opt,name=outage_end,json=outageEnd,proto3" json:"outage_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2766,6 +2794,13 @@ func (x *Trouble) GetRetried() bool {
 func (x *Trouble) GetGrownTo() int64 {
 	if x != nil {
 		return x.GrownTo
+	}
+	return 0
+}
+
+func (x *Trouble) GetOutageEnd() int64 {
+	if x != nil {
+		return x.OutageEnd
 	}
 	return 0
 }
@@ -3321,7 +3356,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xa8\x04\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\x92\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -3335,7 +3370,10 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x0flongest_horizon\x18\n" +
 	" \x01(\x03R\x0elongestHorizon\x128\n" +
 	"\bevidence\x18\v \x01(\v2\x1c.tidemark.watermark.EvidenceR\bevidence\x121\n" +
-	"\x06trials\x18\f \x03(\v2\x19.tidemark.watermark.TrialR\x06trials\"\xa0\x01\n" +
+	"\x06trials\x18\f \x03(\v2\x19.tidemark.watermark.TrialR\x06trials\x12<\n" +
+	"\vlate_writes\x18\r \x03(\v2\x1b.tidemark.watermark.ReleaseR\n" +
+	"lateWrites\x12*\n" +
+	"\x11late_writes_since\x18\x0e \x01(\x03R\x0flateWritesSince\"\xa0\x01\n" +
 	"\x05Trial\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12.\n" +
 	"\x04leap\x18\x02 \x01(\v2\x1a.tidemark.watermark.MomentR\x04leap\x12\x14\n" +
@@ -3376,7 +3414,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\fR\x06detail\",\n" +
 	"\x06Moment\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
-	"\x04open\x18\x02 \x01(\x03R\x04open\"\x92\x02\n" +
+	"\x04open\x18\x02 \x01(\x03R\x04open\"\xaa\x02\n" +
 	"\tRoughSpan\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\rR\x05cause\x12\x16\n" +
 	"\x06intake\x18\x02 \x01(\x06R\x06intake\x12\x12\n" +
@@ -3386,7 +3424,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05began\x18\x06 \x01(\x03R\x05began\x12,\n" +
 	"\x03end\x18\a \x01(\v2\x1a.tidemark.watermark.MomentR\x03end\x12;\n" +
 	"\tinherited\x18\b \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\x12\x18\n" +
-	"\ahanging\x18\t \x01(\bR\ahanging\"\xc2\x02\n" +
+	"\ahanging\x18\t \x01(\bR\ahanging\x12\x16\n" +
+	"\x06paused\x18\n" +
+	" \x01(\bR\x06paused\"\xc2\x02\n" +
 	"\x04Team\x12/\n" +
 	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x124\n" +
 	"\asources\x18\x02 \x03(\v2\x1a.tidemark.watermark.SourceR\asources\x121\n" +
@@ -3471,7 +3511,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\athrough\x18\f \x01(\x03R\athrough\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xc3\x04\n" +
 	"\aTrouble\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12/\n" +
@@ -3492,7 +3532,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x8d\x05\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\x12\x1d\n" +
+	"\n" +
+	"outage_end\x18\x13 \x01(\x03R\toutageEnd\"\x8d\x05\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3604,37 +3646,38 @@ var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	31, // 14: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
 	15, // 15: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
 	13, // 16: tidemark.watermark.Snapshot.trials:type_name -> tidemark.watermark.Trial
-	17, // 17: tidemark.watermark.Trial.leap:type_name -> tidemark.watermark.Moment
-	14, // 18: tidemark.watermark.Trial.witnesses:type_name -> tidemark.watermark.Witness
-	18, // 19: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
-	17, // 20: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
-	19, // 21: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
-	16, // 22: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
-	17, // 23: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
-	29, // 24: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
-	8,  // 25: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
-	21, // 26: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
-	23, // 27: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
-	24, // 28: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
-	17, // 29: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
-	20, // 30: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
-	22, // 31: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
-	26, // 32: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
-	26, // 33: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
-	17, // 34: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
-	26, // 35: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	26, // 36: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	9,  // 37: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	11, // 38: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	29, // 39: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	30, // 40: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	5,  // 41: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	26, // 42: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	6,  // 17: tidemark.watermark.Snapshot.late_writes:type_name -> tidemark.watermark.Release
+	17, // 18: tidemark.watermark.Trial.leap:type_name -> tidemark.watermark.Moment
+	14, // 19: tidemark.watermark.Trial.witnesses:type_name -> tidemark.watermark.Witness
+	18, // 20: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
+	17, // 21: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
+	19, // 22: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
+	16, // 23: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
+	17, // 24: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
+	29, // 25: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	8,  // 26: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
+	21, // 27: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	23, // 28: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	24, // 29: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	17, // 30: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
+	20, // 31: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
+	22, // 32: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	26, // 33: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	26, // 34: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	17, // 35: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	26, // 36: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	26, // 37: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	9,  // 38: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	11, // 39: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	29, // 40: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	30, // 41: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	5,  // 42: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	26, // 43: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }

@@ -28,11 +28,11 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 		w, t := l.w, l.w.team(id)
 		if o.Outlook.AsksForOverdue() {
 			w.Reached["gaps_asked_for"]++ // Its result is not used.
-		} else if !o.Outlook.AsksForLagging() {
+		} else if o.Outlook.AsksForLagging() {
+			w.Reached["window_evaluated_early"]++
+		} else if !t.notesReadAhead(o, expr, start, end) {
 			w.Reached["windows_read_together"]++
 			t.judgeQuery(key, end.UnixMilli())
-		} else {
-			w.Reached["window_evaluated_early"]++
 		}
 		sources, coverage, err := l.sources(t, end)
 		if err != nil {

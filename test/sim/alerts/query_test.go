@@ -50,12 +50,14 @@ func (l *life) AdmitRules(context.Context, string, scheduler.Class) (func(), err
 }
 
 // Evaluate has Prometheus's engine read one replica of each partition, which has all that was committed.
-func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
+func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at time.Time, o query.Options) (*query.Answer, error) {
 	key := fmt.Sprint("query ", id, expr, at.UnixMilli())
 	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
 		w := l.w
 		t := w.team(id)
-		t.judgeQuery(key, at.UnixMilli())
+		if !t.notesReadAhead(o, expr, at, at) {
+			t.judgeQuery(key, at.UnixMilli())
+		}
 		sources, coverage, err := l.sources(t, at)
 		if err != nil {
 			answer(nil, err)

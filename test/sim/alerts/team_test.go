@@ -67,6 +67,7 @@ type team struct {
 	retriedAt    time.Duration // when a request that had failed last got through
 	marks        [partitions]int64
 	queried      map[string]bool
+	shortReads   []shortRead
 }
 
 type group struct {
@@ -206,6 +207,7 @@ func (t *team) judgeQuery(key string, window int64) {
 // audit reads everything back.
 func (t *team) audit() {
 	w := t.w
+	t.requireNoShortReadCounts()
 	var sources []*replica
 	for _, g := range w.logs {
 		sources = append(sources, g.furthest())

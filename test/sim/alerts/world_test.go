@@ -37,7 +37,7 @@ func TestSimulation(t *testing.T) {
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
 		"message_relayed", "heartbeat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_source_silent", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "windows_read_together", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
-		"paged", "resolved", "rule_waited_for_confirmation",
+		"paged", "resolved", "rule_waited_for_confirmation", "window_read_ahead", "short_read_ahead",
 	}
 	sim.Run(t, paths, playing((*world).script))
 }

@@ -1,0 +1,52 @@
+package watermark
+
+// A backlog may come in any order. A restarted vmagent or Collector sends the requests that it was retrying last, and those
+// are its oldest. So the points that have come do not show how far it has got.
+//
+// Invariant: while a sender delivers points from an outage, the watermark stays where that outage stopped it. The hold
+// of each such request begins there, and passes that on to the next. A sender that is always late holds no longer than
+// its points are from before the outage's end.
+
+// keptBack is the time of an outage, in which a sender may have kept its points back.
+type keptBack struct {
+	from ceiling
+	end  int64
+}
+
+// outageBehind returns the earliest outage that is still awaited, and that a hold's points may have waited for. Its end
+// is zero if there is none. Points that are younger than half a horizon are stored before any such wait can end.
+func (s *State) outageBehind(h *Hold) keptBack {
+	earliest := keptBack{from: unlimited()}
+	isOldBacklog := h.Kind == Backlog && h.Reason != HoldQueue && h.Seen-h.From >= max(h.Lateness, h.Horizon/2)
+	if s.version < versionUnorderedBacklogs || !isOldBacklog {
+		return earliest
+	}
+	consider := func(from ceiling, end int64) {
+		mark, least := from.watermark(h.Terms), earliest.from.watermark(h.Terms)
+		if end >= h.From && (mark < least || (mark == least && end > earliest.end)) {
+			earliest = keptBack{from, end}
+		}
+	}
+	for _, d := range s.doubtsOf(h.Tenant) {
+		if d.closed {
+			consider(d.from, d.quietTo)
+		}
+	}
+	began, end := int64(never), int64(0)
+	for r, from := range s.roughHolding(h.Terms) {
+		if r.end.at+loadBalancerDelay < began { // Spans in a row are one outage.
+			end = r.end.at + loadBalancerDelay
+		}
+		began = r.clock
+		consider(from, end)
+	}
+	for _, t := range s.troubles[h.Tenant] {
+		switch {
+		case t.outageEnd != 0:
+			consider(t.from, t.outageEnd)
+		case t.kind == Refused || (t.kind == Failed && t.identity.Common(h.Identity) == t.identity):
+			consider(t.from, t.until-h.Horizon)
+		}
+	}
+	return earliest
+}
