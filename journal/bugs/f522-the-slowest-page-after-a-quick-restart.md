@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-After a node is killed and started again, and sometimes after a pause of 6 s, an alert about missing data can page 113 s after its window. The target is 110 s.
+After a node is killed and started again, an alert about missing data can page 113 s after its window. The target is 110 s.
 
 ## How it shows
 
@@ -26,7 +26,7 @@ A change elsewhere shifted the simulation's `short-pause`, whose slowest page th
 The wait was that for senders which choose their nodes. It ran from the node's return, 3 s after its loss. A node that has only paused has turned nobody away, so from cluster version 11 that wait runs from the loss.
 
 That alone changed nothing either, since the node did not say that it had only paused. It measured the pause from its last heartbeat, so one of 6 s seemed to last up to 7 s, beyond the 6.5 s that count as short. It now looks at the clock four times a second.
-With both, that page takes 106.5 s. `TestAPauseIsShortWhereverInASecondItBegins` and `TestSendersThatChooseTheirNodesAreAwaitedFromTheLossOfOneThatOnlyPaused` each fail without their half.
+With both, that page takes 106.5 s. `TestAPauseIsShortWhereverInASecondItBegins` and `TestSendersThatChooseTheirNodesAreAwaitedFromTheLossOfOneThatOnlyPaused` each fail without their half. That held only for one seed, until [the wait ran from the start of the pause](t1526-pages-are-late-after-a-short-pause.md).
 
 ## The tests
 

@@ -19,9 +19,9 @@ It showed in one run each of 9bd76629, of the default confirmation and of `--no-
 
 ## The cause
 
-Not traced. The first suspect is that [the silence of a single host is its own page](../../docs/watermark.md), since the site's only `instance` is `kubelet-c`.
-If so, late and dead leave the same evidence here, and the story should give each site several hosts.
+The site's series have `instance="kubelet-c"`, one `up`, several pods, and no label that names a host. That is one host, and [the silence of a single host is its own page](../../docs/watermark.md).
 
 ## What has been tried
 
-No fix has been tried.
+We counted two pods of one `instance` as two hosts, unless a system exporter or a label shows that name to be a machine's. `TestASourceOfOneMachineIsKnownAsSuch` refuses that: "the same, by instance" is a host with the very same labels and its own `X-Tidemark-Source`, whose death must page.
+So late and dead leave the same evidence. We propose to settle this, and to give each of the story's sites several hosts. Second reading: open.

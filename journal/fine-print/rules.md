@@ -110,6 +110,7 @@ It sends one `TidemarkAlertsDelayed` to the cluster's `--alertmanager`, with the
 | `tidemark_rule_waits_total{reason}` | Windows behind the watermark that had to be tried again. |
 | `tidemark_rule_evaluations_total`, `tidemark_rule_evaluation_failures_total` | Rules evaluated, and those that were wrong. |
 | `tidemark_rule_early_evaluations_total`, `tidemark_rule_early_failures_total` | Rules evaluated ahead of a held tenant's watermark, and passes in which one failed. |
+| `tidemark_rule_reads_ahead_total` | Rules that were read on time while their tenant was held |
 | `tidemark_rule_gap_checks_total` | Queries that asked whether a gap is why an alert changes. |
 | `tidemark_rule_groups`, `tidemark_rule_group_duration_seconds` | This node's groups, and their time per window. |
 | `tidemark_rules_set_aside_total{tenant}` | Times that a rule was [set aside](../../docs/rules.md#rules-that-cost-too-much). |
