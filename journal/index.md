@@ -66,6 +66,7 @@
 - [The figures of 0.3](figures-of-0.3.md)
 - [Finding sites](finding-sites.md)
 - [Finishing the wait by sources](finishing-the-wait-by-sources.md)
+- [What does following every sender cost, and should it go?](following-senders-cheaply.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [Who founds a cluster?](founding.md)
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
@@ -142,6 +143,7 @@
 - [How does a team find what costs it?](query-insight-and-cost.md)
 - [Queues in front of Tidemark](queues-in-front.md)
 - [A wide benchmark of reads](read-benchmark.md)
+- [How does the loss of one node cost its bystanders nothing?](reading-ahead.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)

@@ -327,7 +327,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1147: a sender that shared its count with nobody was awaited, because two others shared another](t1147-a-lone-counter-waits-for-others-sums.md)
 - [T1148: a site that had once used its spare uplink was no longer a site](t1148-a-failback-unmakes-a-site.md)
 - [T1321: a cut site's hosts paged, although the site was found and awaited **(open)**](t1321-each-node-must-find-a-site-by-itself.md)
-- [T1322: an SDK's gap paged after one node was paused or dark for under 45 s **(open)**](t1322-an-sdks-gap-in-a-short-loss-of-a-node-pages.md)
+- [T1322: an SDK's gap paged after one node was paused or dark for under 45 s](t1322-an-sdks-gap-in-a-short-loss-of-a-node-pages.md)
 - [T1380: a retry that passed a long queue again was not awaited](t1380-a-retry-that-passes-a-long-queue-again.md)
 - [T1440: a lone Windows host is taken for several **(open)**](t1440-a-lone-windows-host-is-a-site.md)
 - [T1441: a site's machines pass for its scraper's containers](t1441-a-sites-machines-pass-for-containers.md)
@@ -340,9 +340,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1500: a lone host that shares a site's label counts as that site **(open)**](t1500-a-lone-host-shares-a-sites-label.md)
 - [T1501: a comma in a site's label](t1501-a-comma-in-a-sites-label.md)
 - [T1502: a shared gauge beside shared counts](t1502-a-shared-gauge-beside-shared-counts.md)
-- [T1526: the simulation of a short pause misses its limits with most seeds **(open)**](t1526-pages-are-late-after-a-short-pause.md)
+- [T1526: the simulation of a short pause missed its limits with most seeds](t1526-pages-are-late-after-a-short-pause.md)
 - [U600: a brief silence was measured to the tick that reported its end](u600-a-brief-silence-is-measured-to-its-tick.md)
 - [U701: a cut site whose series share one instance pages falsely **(open)**](u701-a-cut-site-with-one-instance-pages.md)
+- [V100: a backlog whose oldest points came last paged falsely, and lost a page](v100-a-backlog-whose-oldest-points-come-last.md)
+- [V101: a host that died while its node was away did not page](v101-a-host-that-died-while-its-node-was-away.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
