@@ -31,10 +31,35 @@ type backend struct {
 	busy             int
 	// waiting is as in balancer, for the requests that only this node may take.
 	waiting list.List
+	// sessions ends with the requests that are under way.
+	sessions    context.Context
+	endSessions context.CancelFunc
 }
 
+// dropAfter is how many health checks in a row a node must fail for its requests to be ended.
+const dropAfter = 5
+
 func newBalancer(nodes, connections int) *balancer {
-	return &balancer{share: max(1, connections/nodes), nodes: make([]backend, nodes)}
+	b := &balancer{share: max(1, connections/nodes), nodes: make([]backend, nodes)}
+	for i := range b.nodes {
+		b.nodes[i].sessions, b.nodes[i].endSessions = context.WithCancel(context.Background())
+	}
+	return b
+}
+
+// sessions returns a context that ends if the requests now under way to a node are to be ended.
+func (b *balancer) sessions(node int) context.Context {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.nodes[node].sessions
+}
+
+func (b *balancer) endSessions(node int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	n := &b.nodes[node]
+	n.endSessions()
+	n.sessions, n.endSessions = context.WithCancel(context.Background())
 }
 
 // next returns the node whose turn it is among those that are up, or among all if none is. If it must have room, there

@@ -104,7 +104,8 @@ func (c *Client) Route(ctx context.Context) (node int, up bool) {
 func (c *Client) SetOutage(down bool) { c.outage.Store(down) }
 
 // Watch is the balancer's health check. It asks each node's URL every second until ctx ends, and the balancer avoids the
-// nodes that did not answer 200 within a second. It follows the weights of the nodes that give one.
+// nodes that did not answer 200 within a second. It ends the requests under way to one that has failed five times in a row,
+// as deploy/haproxy.cfg does, and follows the weights of the nodes that give one.
 func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 	probe := &http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: c.cfg.TLS}}
 	defer probe.CloseIdleConnections()
@@ -120,7 +121,7 @@ func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 	var wg sync.WaitGroup
 	for node, url := range readyURLs {
 		wg.Go(func() {
-			percent := 100
+			percent, failures := 100, 0
 			for Sleep(ctx, time.Second) {
 				if c.outage.Load() {
 					continue
@@ -131,6 +132,11 @@ func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 					_, _ = fmt.Sscanf(text, "%d%%", &percent) // Without an answer, the last one holds.
 				}
 				c.balancer.setHealth(node, up, float64(percent)/100)
+				if failures++; up {
+					failures = 0
+				} else if failures == dropAfter {
+					c.balancer.endSessions(node)
+				}
 			}
 		})
 	}
@@ -185,6 +191,7 @@ func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	r.open.noteNode(node)
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
+	defer context.AfterFunc(c.balancer.sessions(node), cancel)()
 	if err := c.post(ctx, r, &reply); err != nil {
 		reply.Ended = time.Now()
 		reply.Message = err.Error()

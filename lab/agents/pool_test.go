@@ -124,3 +124,24 @@ func TestARequestIsSentOnlyIfItsBytesLeft(t *testing.T) {
 	require.Zero(t, sent)
 	require.EqualValues(t, rounds, arrived.Load())
 }
+
+func TestARequestToANodeThatHangsEndsOnceTheNodeIsDropped(t *testing.T) {
+	t.Parallel()
+	over := make(chan struct{})
+	var checks atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			<-over
+		}
+		checks.Add(1)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer node.Close()
+	defer close(over)
+	client := agents.NewClient(agents.ClientConfig{URLs: []string{node.URL}})
+	defer client.Close()
+	go client.Watch(t.Context(), []string{node.URL})
+	reply := client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Hour})
+	assert.Zero(t, reply.Status)
+	assert.Positive(t, checks.Load())
+}
