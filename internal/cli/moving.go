@@ -134,6 +134,7 @@ func (c *invocation) reportMove(set ruleSet, changes []ruleChange) error {
 	}
 	moving.Compare(all)
 	for _, change := range changes {
+		c.warnOfVmalert(change.Namespace, change.Group, change.After)
 		for _, r := range byGroup[[2]string{change.Namespace, change.Group}] {
 			for _, difference := range r.Differences {
 				fmt.Fprintf(c.log, "warning: %q in %q may differ from Prometheus: %s\n", r.Name, change.Namespace+"/"+change.Group, difference)
@@ -141,6 +142,15 @@ func (c *invocation) reportMove(set ruleSet, changes []ruleChange) error {
 		}
 	}
 	return nil
+}
+
+// warnOfVmalert takes the text of a group that has been parsed, or none.
+func (c *invocation) warnOfVmalert(namespace, group, text string) {
+	var written rules.Definition
+	_ = yaml.Unmarshal([]byte(text), &written)
+	for _, difference := range moving.FromVmalert(text, written) {
+		fmt.Fprintf(c.log, "warning: %q may differ from vmalert: %s\n", namespace+"/"+group, difference)
+	}
 }
 
 // metricsWithout returns the stored metrics of which no series has some labels. It only warns if it cannot tell, since

@@ -67,8 +67,11 @@ func (c *invocation) checkRules(paths []string, external externalLabelsFlag) err
 		return err
 	}
 	groups := 0
-	for _, namespace := range files.ruleSet {
-		groups += len(namespace)
+	for _, namespace := range slices.Sorted(maps.Keys(files.ruleSet)) {
+		for _, group := range slices.Sorted(maps.Keys(files.ruleSet[namespace])) {
+			c.warnOfVmalert(namespace, group, files.ruleSet[namespace][group])
+			groups++
+		}
 	}
 	return c.show(map[string]int{"groups": groups}, func(t table) { t.row("Valid: " + plural(groups, "group") + ".") })
 }

@@ -1,4 +1,4 @@
-// Package moving names the rules that may not do in Tidemark what they did in the Prometheus that they come from.
+// Package moving names the rules that may not do in Tidemark what they did in the Prometheus or vmalert that they come from.
 //
 // Prometheus has an evaluation_interval, which no rule file shows. And a group with external labels sees only the series
 // that have them, which a series with its own label of such a name does not. The package changes no rule.
