@@ -23,10 +23,11 @@ func (n *node) assemblePagers() *pager.Service {
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
 		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
-		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
-		History:     n.history,
-		CatchUp:     n.catchUpWith,
-		FiresUntil:  ruler.SpellAsker{Network: n.network, Replicas: n.catalog.Replicas}.FiresUntil,
+		ExternalURL:    func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
+		History:        n.history,
+		ClusterVersion: n.clusterVersion,
+		CatchUp:        n.catchUpWith,
+		FiresUntil:     ruler.SpellAsker{Network: n.network, Replicas: n.catalog.Replicas}.FiresUntil,
 	})
 	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)

@@ -32,6 +32,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
@@ -77,6 +78,8 @@ type Config struct {
 	FiresUntil func(ctx context.Context, tenant string, spells []*pagerstate.Spell) []int64
 	// History, if set, is told of silences, of muted alerts and of notifications.
 	History *history.Recorder
+	// ClusterVersion, if set, says which records may be written.
+	ClusterVersion func() release.Version
 
 	Clock   Clock
 	Logger  *slog.Logger

@@ -249,7 +249,10 @@ func (r *runner) attemptGuarded(
 		return nil
 	})
 	if err != nil {
-		return m.Failed(r.Now(), err.Error()), 0
+		record, retryAfter = m.Failed(r.Now(), err.Error()), 0
+	}
+	if r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion().WritesV10() {
+		keepToV10(record)
 	}
 	return record, retryAfter
 }
@@ -263,6 +266,7 @@ func (r *runner) attempt(
 ) (_ *pagerstate.Record, retryAfter time.Duration) {
 	var thread *pagerstate.Thread
 	var templateError string
+	var cut bool
 	send := func(n *plan.Notification) error {
 		m := m
 		m.Notification = n
@@ -271,8 +275,8 @@ func (r *runner) attempt(
 			return errors.New("the server could not expand the templates just now")
 		}
 		templateError = expanded.TemplateError()
-		started, err := r.send(ctx, source, m, expanded)
-		thread = cmp.Or(thread, started)
+		receipt, err := r.send(ctx, source, m, expanded)
+		thread, cut = cmp.Or(thread, receipt.Thread), receipt.Cut
 		if busy, ok := errors.AsType[*receiver.BusyError](err); ok {
 			retryAfter = busy.RetryAfter
 		}
@@ -288,6 +292,8 @@ func (r *runner) attempt(
 		return clock.Sleep(ctx, wait)
 	}
 	switch err := send(m.Notification); {
+	case err == nil && cut:
+		return m.Sent(thread, cmp.Or(templateError, "the message was too long for the receiver, so it was shortened")), 0
 	case err == nil:
 		return m.Sent(thread, templateError), 0
 	case errors.Is(err, errNotSent):
@@ -302,7 +308,7 @@ func (r *runner) attempt(
 }
 
 // send returns what Expanded.Send does, or else errNotSent.
-func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Message, expanded receiver.Expanded) (*pagerstate.Thread, error) {
+func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Message, expanded receiver.Expanded) (receiver.Receipt, error) {
 	memory := r.cfg.Memory
 	if m.Attempts() > 0 {
 		memory = r.cfg.RetryMemory
@@ -310,7 +316,7 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 	held := &holding{pool: memory, holder: budget.Holder{Tenant: r.tenant}}
 	defer held.end()
 	if !held.take(min(expanded.Bytes(), memory.Most()/2)) {
-		return nil, errNotSent
+		return receiver.Receipt{}, errNotSent
 	}
 
 	// A deposed leader would send what its successor has sent already, or has since resolved. The attempt's time runs
@@ -319,18 +325,18 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 	defer cancel()
 	t, ok := r.cfg.Catalog.Tenant(r.tenant)
 	if !ok || r.Epoch(r.tenant) != source.Created || r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created}) != nil {
-		return nil, errNotSent
+		return receiver.Receipt{}, errNotSent
 	}
-	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate, held.take)
+	receipt, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate, held.take)
 	r.noteAttempt(m.Notification, err)
 	if err != nil {
 		r.failed.WithLabelValues(m.Integration.Kind).Inc()
 		r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
 			"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
-		return nil, err
+		return receiver.Receipt{}, err
 	}
 	r.sent.WithLabelValues(m.Integration.Kind).Inc()
-	return thread, nil
+	return receipt, nil
 }
 
 // A holding is the memory of one attempt. It is safe for concurrent use.

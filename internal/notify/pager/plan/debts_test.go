@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
@@ -61,9 +60,6 @@ func TestAnAlertThatArrivesAfterAFailedAttemptIsOwedAPage(t *testing.T) {
 }
 
 func TestAnAlertThatArrivesWhileAnAttemptHangsIsOwedAPage(t *testing.T) {
-	if knownbug.Open(t, "T1492", "firing Hot1.* to match") {
-		return
-	}
 	require.Regexp(t, `firing \S*Hot2`, silencedBeforeTheRetry(t, 80*time.Second))
 }
 

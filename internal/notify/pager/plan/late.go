@@ -203,7 +203,7 @@ func (v review) recalls(ctx context.Context, a *Alert) bool {
 // An alert that the last attempt saw and did not list was muted until then, which the sources' times may no longer show.
 func (v review) missedByFailure(ctx context.Context, a *Alert, due int64) bool {
 	failure := v.record.Failure
-	return failure != nil && (v.untold[a.id] || a.ReceivedAt > failure.AttemptedAt) && a.wouldFireAt(due) &&
+	return failure != nil && (v.untold[a.id] || a.ReceivedAt > cmp.Or(failure.ListedAt, failure.AttemptedAt)) && a.wouldFireAt(due) &&
 		v.wasUnmuted(ctx, v.group, a, due) && !v.wasMutedThroughout(ctx, v.group, a)
 }
 

@@ -75,8 +75,9 @@ type Notification struct {
 	untoldEnd bool
 	// leftOut is for the next record.
 	leftOut []*pagerstate.LeftOut
-	// untold is for the record of a failure.
-	untold []uint64
+	// untold and listedAt are for the record of a failure.
+	untold   []uint64
+	listedAt int64
 	// tries counts the failures of this message within one attempt. See SendShorter.
 	tries int
 }
@@ -114,7 +115,7 @@ func (n *Notification) Failed(at int64, cause string) *pagerstate.Record {
 	r := proto.CloneOf(n.before)
 	r.Revision++
 	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: storable(cause)}
-	r.Failure.Untold = n.untold
+	r.Failure.Untold, r.Failure.ListedAt = n.untold, n.listedAt
 	return r
 }
 
@@ -262,7 +263,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	if in.SendResolved {
 		w.doubtRefired(r, due, members, told)
 	}
-	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
+	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, listedAt: w.now}
 	review.sort(ctx, n, members, told, due)
 	if !review.putOff(n, told, due) {
 		w.flush(n, review, members, told)

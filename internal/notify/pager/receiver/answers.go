@@ -16,6 +16,8 @@ type answerReader struct {
 	anyRedirect bool
 	// retryAfter is how long the receiver has asked to be left alone.
 	retryAfter time.Duration
+	// log is the integration's.
+	log cutListener
 }
 
 func (a *answerReader) RoundTrip(request *http.Request) (*http.Response, error) {

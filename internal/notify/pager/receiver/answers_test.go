@@ -61,7 +61,7 @@ func TestEveryIntegrationHearsItsReceiversRetryAfter(t *testing.T) {
 		case !isIntegration, kind == "email", kind == "sns":
 		case kind == "pushover": // Its address is fixed, so nothing is sent.
 			m := message(t, s, "pushover_configs: [{user_key: k, token: k}]")
-			built, err := build(m.Integration.Settings, "", expansion{}, refuseToDial)
+			built, err := build(m.Integration.Settings, "", expansion{}, new(cutListener), refuseToDial)
 			require.NoError(t, err)
 			require.NotNil(t, httpClientIn(reflect.ValueOf(built)))
 		default:

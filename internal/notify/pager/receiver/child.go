@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"net/url"
@@ -135,7 +136,7 @@ func tryOut(c *amconfig.Config) error {
 	tried := map[string]bool{}
 	for _, r := range c.Receivers {
 		for _, in := range r.Integrations {
-			if _, err := build(in.Settings, "", expansion{}, refuseToDial); err != nil {
+			if _, err := build(in.Settings, "", expansion{}, slog.DiscardHandler, refuseToDial); err != nil {
 				return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
 			}
 			filler := slices.Repeat([]string{"x"}, len(in.Templates))

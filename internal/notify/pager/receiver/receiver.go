@@ -148,9 +148,17 @@ func (e Expanded) Bytes() int64 { return attemptBytes + e.expansion.Bytes }
 // TemplateError says why a template could not be expanded, if one could not.
 func (e Expanded) TemplateError() string { return e.message.Config.Secrets.Hide(e.expansion.Error) }
 
-// Send makes one attempt. It returns the Slack message that later notifications are to update or answer, if there is one.
+// A Receipt is what is known of a message that was taken.
+type Receipt struct {
+	// Thread is the Slack message that later notifications are to update or answer, if there is one.
+	Thread *pagerstate.Thread
+	// Cut says that some of the message was too long for the service, and was left out.
+	Cut bool
+}
+
+// Send makes one attempt.
 // take is asked for the memory of a long answer, possibly from several goroutines, and even after Send has returned.
-func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes int64) bool) (*pagerstate.Thread, error) {
+func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes int64) bool) (Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	store := nflog.NewStore(nil)
@@ -161,21 +169,23 @@ func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes i
 	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take}
 	answers := &answerReader{anyRedirect: e.message.Integration.SetsRedirects}
 	settings, err := throughTunnel(withID(e.message.Integration.Settings, e.message.ID(e.message.Tenant)), f)
+	settings, expansion, cut := fitTelegram(settings, e.expansion)
 	if err == nil {
-		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, answers, f.dial)
+		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), expansion, answers, f.dial)
 	}
 	if err != nil && answers.retryAfter > 0 {
-		return nil, &BusyError{e.explain(ctx, err, f), answers.retryAfter}
+		return Receipt{}, &BusyError{e.explain(ctx, err, f), answers.retryAfter}
 	}
 	if err != nil {
-		return nil, e.explain(ctx, err, f)
+		return Receipt{}, e.explain(ctx, err, f)
 	}
 	channel, _ := store.GetStr(slackChannel)
 	timestamp, _ := store.GetStr(slackTimestamp)
-	if channel == "" || len(channel)+len(timestamp) > 256 {
-		return nil, nil
+	receipt := Receipt{Cut: cut || answers.log.cut}
+	if channel != "" && len(channel)+len(timestamp) <= 256 {
+		receipt.Thread = &pagerstate.Thread{Channel: channel, Timestamp: timestamp}
 	}
-	return &pagerstate.Thread{Channel: channel, Timestamp: timestamp}, nil
+	return receipt, nil
 }
 
 // withID lets a webhook or a mailbox tell a notification that it has had already, unless the tenant has set that header itself.
@@ -234,7 +244,7 @@ func run(
 			err = fmt.Errorf("the integration crashed: %v", cause)
 		}
 	}()
-	integration, err := build(settings, c.ExternalURL, e, dial)
+	integration, err := build(settings, c.ExternalURL, e, &answers.log, dial)
 	if err != nil {
 		return err
 	}
@@ -249,7 +259,7 @@ func run(
 	return integration.Notify(ctx, alerts...).Err()
 }
 
-func build(settings config.Receiver, externalURL string, e expansion, dial httpconfig.DialContextFunc) (*notify.Integration, error) {
+func build(settings config.Receiver, externalURL string, e expansion, log slog.Handler, dial httpconfig.DialContextFunc) (*notify.Integration, error) {
 	templates, err := template.New(func(text *texttemplate.Template, html *htmltemplate.Template) {
 		// Some integrations expand the result of a template again. Valid text cannot contain this delimiter, so it stays as it is.
 		text.Delims(amconfig.LeftDelimiter, "}}")
@@ -265,7 +275,7 @@ func build(settings config.Receiver, externalURL string, e expansion, dial httpc
 		return nil, err
 	}
 	// HTTP/2 can make megabytes of headers of a few bytes.
-	built, err := integrations.BuildReceiverIntegrations(settings, templates, slog.New(slog.DiscardHandler),
+	built, err := integrations.BuildReceiverIntegrations(settings, templates, slog.New(log),
 		httpconfig.WithDialContextFunc(dial), httpconfig.WithKeepAlivesDisabled(), httpconfig.WithHTTP2Disabled())
 	if err != nil {
 		return nil, err

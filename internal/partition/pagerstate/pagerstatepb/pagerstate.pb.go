@@ -736,7 +736,9 @@ type Failure struct {
 	Attempts    uint32                 `protobuf:"varint,3,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Error       string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The alerts whose first page was in the last attempt, or was owed by then. From cluster version 10.
-	Untold        []uint64 `protobuf:"fixed64,5,rep,packed,name=untold,proto3" json:"untold,omitempty"`
+	Untold []uint64 `protobuf:"fixed64,5,rep,packed,name=untold,proto3" json:"untold,omitempty"`
+	// When the last attempt's alerts were listed, which is before it began. From cluster version 11.
+	ListedAt      int64 `protobuf:"varint,6,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *Failure) GetUntold() []uint64 {
 		return x.Untold
 	}
 	return nil
+}
+
+func (x *Failure) GetListedAt() int64 {
+	if x != nil {
+		return x.ListedAt
+	}
+	return 0
 }
 
 // A Change is one log entry.
@@ -1283,13 +1292,14 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\aawaited\x18\x04 \x01(\bR\aawaited\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"\x8c\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"\xa9\x01\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x16\n" +
-	"\x06untold\x18\x05 \x03(\x06R\x06untold\"\xf1\x03\n" +
+	"\x06untold\x18\x05 \x03(\x06R\x06untold\x12\x1b\n" +
+	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\xf1\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
