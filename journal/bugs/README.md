@@ -448,7 +448,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1450: a moved rule does not match a metric that first appears after the move](t1450-a-moved-rule-misses-a-later-metric.md)
 - [T1490: a silence only put off the page](t1490-a-silence-only-put-off-the-page.md)
 - [T1491: no page came between two mutes](t1491-no-page-between-two-mutes.md)
-- [T1492: a receiver that hangs loses a page **(open)**](t1492-a-hanging-receiver-loses-a-page.md)
+- [T1492: a receiver that hangs loses a page](t1492-a-hanging-receiver-loses-a-page.md)
 - [T1493: a wholly silenced alert pages after an edit](t1493-a-silenced-alert-pages-after-an-edit.md)
 - [T1494: an edit loses a page that is not yet owed](t1494-an-edit-loses-a-page-not-yet-owed.md)
 - [U512: a rule that was edited while it waited for confirmation paged late](u512-an-edit-waits-for-confirmation.md)
