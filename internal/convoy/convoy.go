@@ -6,7 +6,8 @@
 // ready gathers them in a [Convoy], which takes all of them through one step before any takes the next.
 //
 // A step is ordinary code, and may compute or block for as long as it likes. Invariants:
-//   - No task waits for the others of its convoy longer than patience. After that each has a goroutine of its own.
+//   - No task waits for one step of another's longer than patience, or for its convoy longer than longestTrip. After
+//     that each has a goroutine of its own.
 //   - A wake-up is never lost, and never blocks. A task may be woken without a reason, and is after nap at the latest.
 package convoy
 
@@ -21,7 +22,10 @@ import (
 const (
 	// tasksPerTrip is one or two milliseconds of work, beside which waking another thread costs little.
 	tasksPerTrip = 32
-	patience     = 5 * time.Millisecond
+	// Scattering a trip that is only slow, as on a busy machine, would make more work just when there is too much.
+	patience, longestTrip = 5 * time.Millisecond, 20 * time.Millisecond
+	// stackBytes is about what a write needs.
+	stackBytes = 8 << 10
 	// A task that has paused is woken after nap, and can then watch its own deadline. So there is one timer for a
 	// trip, where each task would need its own.
 	nap = 500 * time.Millisecond
@@ -155,7 +159,7 @@ func (c *Convoy) start(patience time.Duration) {
 	}
 	trips := (len(c.tasks) + tasksPerTrip - 1) / tasksPerTrip
 	for tasks := range slices.Chunk(c.tasks, (len(c.tasks)+trips-1)/trips) {
-		r := &trip{tasks: tasks, ready: slices.Clone(tasks), waiting: len(tasks)}
+		r := &trip{tasks: tasks, ready: slices.Clone(tasks), waiting: len(tasks), began: time.Now()}
 		r.pending.Store(int64(len(tasks)))
 		r.mu.Lock() // A timer may fire at once.
 		r.alarm, r.overdue = time.AfterFunc(nap, r.endNap), time.AfterFunc(patience, r.scatter)
@@ -168,6 +172,7 @@ func (c *Convoy) start(patience time.Duration) {
 // A trip is a part of a convoy that has started.
 type trip struct {
 	tasks   []*Task
+	began   time.Time
 	overdue *time.Timer
 	// alarm ends the nap. It is needed while tasks are pending: those that nap, and those that may yet.
 	alarm   *time.Timer
@@ -178,7 +183,9 @@ type trip struct {
 	// ready is a ring, in which so many tasks are waiting for their turn, from the first on.
 	ready          []*Task
 	first, waiting int
-	scattered      bool
+	// moved is how long after it began a task last had its turn.
+	moved     time.Duration
+	scattered bool
 }
 
 func (r *trip) next() *Task {
@@ -188,6 +195,7 @@ func (r *trip) next() *Task {
 		return nil
 	}
 	t := r.ready[r.first]
+	r.moved = time.Since(r.began)
 	r.first, r.waiting = (r.first+1)%len(r.ready), r.waiting-1
 	return t
 }
@@ -204,7 +212,17 @@ func (r *trip) requeue(t *Task) bool {
 	return true
 }
 
+// GrowStack has Go grow the stack of a new goroutine that is to serve a write, while there is little on it to copy.
+func GrowStack() { useStack(0) }
+
+//go:noinline
+func useStack(i int) byte {
+	var frame [stackBytes]byte
+	return frame[i]
+}
+
 func (r *trip) drive() {
+	GrowStack()
 	for t := r.next(); t != nil; t = r.next() {
 		if t.advance(r) {
 			return
@@ -213,10 +231,14 @@ func (r *trip) drive() {
 	r.overdue.Stop()
 }
 
-// scatter gives each task that waits for its turn a driver.
+// scatter gives each task that waits for its turn a driver, unless the trip is moving and still has time.
 func (r *trip) scatter() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if left := min(r.moved+patience, longestTrip) - time.Since(r.began); left > 0 {
+		r.overdue.Reset(left)
+		return
+	}
 	r.scattered = true
 	for range r.waiting {
 		go r.drive()

@@ -3,6 +3,7 @@ package convoy
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,6 +76,22 @@ func TestABlockedTaskDelaysTheOthersOnlyBriefly(t *testing.T) {
 			close(free)
 		})
 	}
+}
+
+func TestASlowConvoyStaysTogetherForAWhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const takes = 3 * time.Millisecond
+		began, turns := time.Now(), make(chan time.Duration)
+		start(slices.Repeat([]step{func(*Task) Next {
+			turns <- time.Since(began)
+			time.Sleep(takes)
+			return Done
+		}}, 12)...)
+		for n := range time.Duration(12) {
+			require.Equal(t, min(n*takes, longestTrip), <-turns)
+		}
+		time.Sleep(time.Second)
+	})
 }
 
 // A thread may lose its core for longer than patience, in the middle of Start.

@@ -121,7 +121,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 // likes, and must not use up what other requests need for decoding.
 func (in *Intake) readBody(a *bodyBuffer, r *request) error {
 	// The buffer was picked by the length that the sender announced, and is held for as long as the sender likes.
-	if a.grow(a.body.Size()) != nil {
+	if a.grow(max(a.body.Size(), initialBodyBytes)) != nil {
 		a.body = decode.Body{}
 	}
 	if err := a.grow(initialBodyBytes); err != nil {

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/tidemark/internal/convoy"
 )
 
 // With HTTP/1, a connection whose reader comes back for more has no unseen request. With HTTP/2 that is not so: the reader
@@ -77,6 +79,7 @@ func (in *Listener) ServeHTTP2(server *http.Server, secure *tls.Config) error {
 	}
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		convoy.GrowStack()
 		r.Context().Value(gateKey{}).(*gate).serve(handler, w, r)
 	})
 	return server.Serve(gatedListener{in, secure})

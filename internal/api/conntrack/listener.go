@@ -198,13 +198,16 @@ func (in *Listener) count(c *conn, change int) {
 		return
 	}
 	in.identified.Add(int64(change))
-	in.tenants[tenant] += change
-	if in.tenants[tenant] == 0 {
-		delete(in.tenants, tenant)
-	}
+	in.countTenant(tenant, change)
 	in.tenantsAt[c.address] += change
 	if in.tenantsAt[c.address] == 0 {
 		delete(in.tenantsAt, c.address)
+	}
+}
+
+func (in *Listener) countTenant(tenant string, change int) {
+	if in.tenants[tenant] += change; change < 0 && in.tenants[tenant] == 0 {
+		delete(in.tenants, tenant)
 	}
 }
 

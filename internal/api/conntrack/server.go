@@ -137,6 +137,12 @@ func (c *conn) identify(tenant string) {
 		if c.tenant == "" {
 			c.listener.opened[tenant]++
 		}
+		if c.tenant != "" && tenant != "" { // A proxy's connection changes hands with each request.
+			c.listener.countTenant(c.tenant, -1)
+			c.listener.countTenant(tenant, 1)
+			c.tenant = tenant
+			return
+		}
 		c.listener.count(c, -1)
 		c.tenant = tenant
 		c.listener.count(c, 1)

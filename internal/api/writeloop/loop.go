@@ -106,6 +106,7 @@ func (l *loop) attend(r *http.Request) {
 		l.report(recover())
 		after()
 	}()
+	convoy.GrowStack()
 	l.borrowDesk()
 	for r == nil || l.serve(r) {
 		r = nil

@@ -210,6 +210,9 @@ type answer struct {
 	header http.Header
 	status int
 	body   []byte
+	// date is the header for the second that began at second.
+	date   []byte
+	second int64
 }
 
 func (a *answer) reset() {
@@ -238,8 +241,10 @@ func (a *answer) writeTo(w *bufio.Writer, now time.Time) {
 	}
 	line := strconv.AppendInt(append(w.AvailableBuffer(), "HTTP/1.1 "...), int64(a.status), 10)
 	line = append(append(line, ' '), http.StatusText(a.status)...)
-	line = now.UTC().AppendFormat(append(line, "\r\nDate: "...), http.TimeFormat)
-	_, _ = w.Write(append(line, "\r\n"...))
+	if now.Unix() != a.second {
+		a.second, a.date = now.Unix(), now.UTC().AppendFormat(append(a.date[:0], "\r\nDate: "...), http.TimeFormat)
+	}
+	_, _ = w.Write(append(append(line, a.date...), "\r\n"...))
 	if len(a.header) > 0 {
 		_ = a.header.Write(w)
 	}
