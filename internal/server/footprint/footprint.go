@@ -18,8 +18,9 @@ const (
 	// collections. The shards are outside the heap, which is therefore small and, at
 	// the runtime's usual pace, collected several times a second.
 	roomyHeap = 320 << 20
-	// hugeHeap is how much of such a node's heap is to be in huge pages. It has room for a surge.
-	hugeHeap = 2 << 30
+	// A node of hugeFrom or more has its heap in huge pages, up to half of its memory and hugeHeap. A smaller one cannot
+	// spare the untouched parts of such pages.
+	hugeFrom, hugeHeap = 1 << 30, 4 << 30
 	// recountEvery is how often a node that is short of memory collects, whether or not it allocates.
 	recountEvery = 2 * time.Second
 )
@@ -37,8 +38,8 @@ type Gauge struct {
 
 // Within returns a Gauge for a limit.
 func Within(limit int64) *Gauge {
-	if limit/32 >= roomyHeap {
-		preferHugePages(hugeHeap)
+	if limit >= hugeFrom {
+		preferHugePages(min(limit/2, hugeHeap))
 	}
 	g := &Gauge{limit: limit, collectedAt: time.Now()}
 	g.Measure()
