@@ -1,13 +1,12 @@
 package conntrack
 
 import (
+	"context"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A QuietSet holds connections whose requests wake no thread, and are found by asking. Its owner must wait for them
@@ -15,6 +14,7 @@ import (
 type QuietSet struct {
 	mu      sync.Mutex
 	poller  poller
+	bell    bell
 	members map[int32]*handle // by descriptor; nil once the set is closed
 
 	// hangUps watches the same sockets, and hungUp is what it has reported lately.
@@ -47,6 +47,10 @@ func NewQuietSet() (*QuietSet, error) {
 	}
 	if err := q.hangUps.open(hangUp); err != nil {
 		q.poller.close()
+		return nil, err
+	}
+	if err := q.bell.open(&q.poller); err != nil {
+		q.Close()
 		return nil, err
 	}
 	return q, nil
@@ -82,9 +86,9 @@ func (q *QuietSet) visitReadable(visit func(*conn, Member)) bool {
 	return q.members != nil && q.poller.ready(func(fd int32) { visit(q.members[fd].conn, q.members[fd].member) })
 }
 
-// Await returns once a member is readable, or sooner than so long. The set must not be closed meanwhile.
-func (q *QuietSet) Await(longest time.Duration) {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(q.poller.fd), Events: unix.POLLIN}}, int(longest.Milliseconds()))
+// Await returns once a member is readable or ctx has ended, or after so long. The set must not be closed meanwhile.
+func (q *QuietSet) Await(ctx context.Context, longest time.Duration) {
+	q.bell.await(ctx, &q.poller, longest)
 }
 
 // mayHaveHungUp reports false only if the client of a socket in the set has not.
@@ -109,6 +113,7 @@ func (q *QuietSet) Close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.members = nil
+	q.bell.close()
 	q.poller.close()
 	q.hangUps.close()
 }

@@ -218,14 +218,19 @@ func (l *loop) awaitRequest() (came, isParked bool) {
 	if l.isToBeSwept() && l.park() {
 		return false, true
 	}
-	// What has woken a connection is read even if it has come after the idle timeout.
 	s := l.server
-	if err := l.awaitBytes(time.Now().Add(min(s.linger, s.IdleTimeout))); !errors.Is(err, os.ErrDeadlineExceeded) {
-		return err == nil, false
-	}
+	lingersUntil := time.Now().Add(min(s.linger, s.IdleTimeout))
 	idleUntil := s.began.Add(time.Duration(l.answered.Load()) + s.IdleTimeout)
-	if time.Now().Before(idleUntil) && (l.untilParked == 0 || !historyOf(l.ctx).mixed) && l.park() {
-		return false, true
+	if idleUntil.Before(lingersUntil) { // What has woken a connection is read even if it has come after the idle timeout.
+		return l.awaitBytes(lingersUntil) == nil, false
+	}
+	if (l.untilParked == 0 || !historyOf(l.ctx).mixed) && s.hasManyLoops() {
+		if err := l.awaitBytes(lingersUntil); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err == nil, false
+		}
+		if l.park() {
+			return false, true
+		}
 	}
 	return l.awaitBytes(idleUntil) == nil, false
 }

@@ -15,7 +15,7 @@ import (
 // calmAndBrief makes a node that is not crowded, and whose connections hardly linger.
 func calmAndBrief(c *crowd) {
 	c.calm.Store(true)
-	c.linger = time.Millisecond
+	c.linger, c.manyLoops = time.Millisecond, 0
 }
 
 func TestAConnectionThatWaitsHasNoGoroutineAndNoBuffer(t *testing.T) {

@@ -42,13 +42,14 @@ type Server struct {
 	// Lane, if it is set before the first sweep, is offered each swept write.
 	Lane Lane
 
-	handler  http.Handler
-	isWrite  func(path string) bool
-	stopping atomic.Bool
-	sweeper  atomic.Pointer[sweeper]
-	began    time.Time
-	linger   time.Duration
-	desks    sync.Pool
+	handler   http.Handler
+	isWrite   func(path string) bool
+	stopping  atomic.Bool
+	sweeper   atomic.Pointer[sweeper]
+	began     time.Time
+	manyLoops int
+	linger    time.Duration
+	desks     sync.Pool
 
 	mu    sync.Mutex
 	loops map[*loop]struct{}
@@ -69,7 +70,7 @@ func historyOf(ctx context.Context) *history { return ctx.Value(historyKey{}).(*
 // New wraps a server that has its handler, its hooks and all its timeouts, and has not begun to serve. A POST to a path
 // for which isWrite is true must get a short answer, since that is sent only once the handler has returned.
 func New(server *http.Server, isWrite func(path string) bool) *Server {
-	s := &Server{Server: server, handler: server.Handler, isWrite: isWrite, began: time.Now(), linger: linger, loops: map[*loop]struct{}{}}
+	s := &Server{Server: server, handler: server.Handler, isWrite: isWrite, began: time.Now(), linger: linger, manyLoops: manyLoops, loops: map[*loop]struct{}{}}
 	server.Handler = http.HandlerFunc(s.serve)
 	// The hooks must not notice that a connection has been away.
 	connContext, connState := server.ConnContext, server.ConnState
@@ -106,6 +107,12 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	l.attend(l.takeOver(conn, buffers.Reader, r))
+}
+
+func (s *Server) hasManyLoops() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.loops) >= s.manyLoops
 }
 
 func (s *Server) now() time.Duration { return time.Since(s.began) }

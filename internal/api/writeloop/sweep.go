@@ -14,15 +14,16 @@ import (
 const (
 	// reviewsPerTimeout is how often in the idle timeout parked connections are checked against it.
 	reviewsPerTimeout = 16
-	// askEvery is how often a sweeper that has nothing to do asks its Pace, and looks whether it is to end.
-	askEvery = 100 * time.Millisecond
+	// askEvery is how often a sweeper that has nothing to do asks its Pace.
+	askEvery = 250 * time.Millisecond
 	// busyPause is how long a calm node's sweeper pauses if a connection that is still being served has more to read.
 	busyPause = 2 * time.Millisecond
 	// A crowded node parks a connection once it has brought writesToPark small writes in a row. Moving its socket takes five
 	// system calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
 	writesToPark, mixedWritesToPark = 2, 64
-	// linger is how long any other agent's connection keeps its goroutine and buffers after an answer.
-	linger = time.Second
+	// linger is how long any other agent's connection keeps its goroutine and buffers after an answer, if the node has
+	// manyLoops or more. The memory of fewer is not worth the system calls.
+	linger, manyLoops = time.Second, 1000
 )
 
 // A Pace says for how long requests may now lie unread, or reports false if each is to be read as it comes.
@@ -59,7 +60,7 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 		}
 		wait, crowded := pace()
 		if w.crowded.Store(crowded); !crowded && tookAll {
-			set.Await(askEvery)
+			set.Await(ctx, askEvery)
 			continue
 		} else if !crowded {
 			wait = busyPause
