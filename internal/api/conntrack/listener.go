@@ -17,7 +17,7 @@
 //   - A connection is flagged before it takes bytes from the kernel. CatchUp waits for it until it comes back for more
 //     and finds none, or has read more than a write's headers take, or its request is marked as seen.
 //   - CatchUp waits for the node alone. No client can prolong it, by sending slowly, without pause, or without reading
-//     its answers.
+//     its answers. Requests for which the budget has no room are read at a least rate: see rousing.go.
 //   - A connection has one unseen request at a time. http2.go sees to that for HTTP/2.
 package conntrack
 

@@ -20,6 +20,10 @@ type QuietSet struct {
 	// hangUps watches the same sockets, and hungUp is what it has reported lately.
 	hangUps poller
 	hungUp  atomic.Pointer[hungUp]
+
+	// listener is that of its members. nextOverdraft is by that one's time: see rousing.go.
+	listener      atomic.Pointer[Listener]
+	nextOverdraft time.Duration
 }
 
 // A write asks twice whether its sender has hung up, and a sweep's writes ask one after another. So one answer of the
@@ -61,6 +65,7 @@ func NewQuietSet() (*QuietSet, error) {
 func (q *QuietSet) Add(accepted net.Conn, m Member) error {
 	c := unwrap(accepted)
 	if c.listener.quiet.Load() != q {
+		q.listener.Store(c.listener)
 		c.listener.quiet.Store(q)
 	}
 	return c.quieten(q, m)

@@ -11,7 +11,7 @@
 // the handler, one stage at a time, and have no http.Request, no timer, and no stack while they wait for the flush.
 //
 // A parked connection has no goroutine and no buffer, so a node that is not crowded parks its idle connections too. It
-// gives each a goroutine again as soon as anything arrives.
+// gives each a goroutine again as soon as anything arrives and the budget of connections has room.
 //
 // Invariants:
 //   - A connection is parked only while none of its next request has left the kernel, where conntrack's CatchUp sees it.

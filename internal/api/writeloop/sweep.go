@@ -16,7 +16,7 @@ const (
 	reviewsPerTimeout = 16
 	// askEvery is how often a sweeper that has nothing to do asks its Pace.
 	askEvery = 250 * time.Millisecond
-	// busyPause is how long a calm node's sweeper pauses if a connection that is still being served has more to read.
+	// busyPause is how long the sweeper pauses if it lacks room, or on a calm node if a connection that is being served has more to read.
 	busyPause = 2 * time.Millisecond
 	// A crowded node parks a connection once it has brought writesToPark small writes in a row. Moving its socket takes five
 	// system calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
@@ -53,8 +53,9 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for reviewed := s.now(); ctx.Err() == nil; {
-		tookAll := w.sweep()
-		if now := s.now(); now-reviewed >= s.IdleTimeout/reviewsPerTimeout {
+		tookAll, hadRoom := w.sweep()
+		// A connection for which there was no room is not idle.
+		if now := s.now(); hadRoom && now-reviewed >= s.IdleTimeout/reviewsPerTimeout {
 			reviewed = now
 			s.closeParked(now - s.IdleTimeout)
 		}
@@ -62,7 +63,7 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 		if w.crowded.Store(crowded); !crowded && tookAll {
 			set.Await(ctx, askEvery)
 			continue
-		} else if !crowded {
+		} else if !crowded || !hadRoom {
 			wait = busyPause
 		}
 		timer.Reset(wait)
@@ -75,24 +76,31 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 	return nil
 }
 
-// sweep sees to each parked connection that has something to read. It reports false if another in its set has, too.
-func (w *sweeper) sweep() (tookAll bool) {
+// sweep sees to the parked connections that have something to read, as far as there is room. It reports whether it took all
+// in its set that have.
+func (w *sweeper) sweep() (tookAll, hadRoom bool) {
+	if w.ready = w.set.Readable(w.ready[:0]); len(w.ready) == 0 {
+		return true, true
+	}
 	var c convoy.Convoy
-	w.ready, tookAll = w.set.Readable(w.ready[:0]), true
+	room, taken := w.set.Room(), 0
 	for _, m := range w.ready {
-		switch l := m.(*loop); {
-		case !l.state.CompareAndSwap(parked, serving):
-			tookAll = false
-		case w.crowded.Load():
+		l := m.(*loop)
+		if taken == room || !l.state.CompareAndSwap(parked, serving) {
+			continue
+		}
+		taken++
+		if conntrack.Rouse(l.conn.Conn); w.crowded.Load() {
 			l.stage = (*loop).read
 			c.Add(l)
-		default:
+		} else {
 			l.wake()
 		}
 	}
 	clear(w.ready)
 	c.Start()
-	return tookAll
+	tookAll = taken == len(w.ready)
+	return tookAll, tookAll || taken < room
 }
 
 // closeParked closes the parked connections that have had no answer since some time.
