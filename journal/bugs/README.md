@@ -848,6 +848,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1424: a host's renamed series took the room of rules](t1424-renamed-series-took-the-room-of-rules.md)
 - [T1470: a closed connection kept its turn at TLS handshakes](t1470-a-closed-connection-kept-its-turn.md)
 - [U800: while most of a partition's disks were full, those nodes' memory grew without bound](u800-full-disks-filled-memory.md)
+- [V900: resting connections all woke at once, and took a node over its memory](v900-resting-connections-all-woke-at-once.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
