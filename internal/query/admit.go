@@ -81,10 +81,10 @@ func unavailableIfFull(err error) error {
 }
 
 // admit probes, waits for the scheduler and takes a permit to run. The probe comes first, so that waiting queries share
-// probes and hold nothing while a majority is lost. A rule only probes, since its group has been admitted.
+// probes, and hold nothing while a majority is known to be lost. A rule only probes, since its group has been admitted.
 func (r *read) admit(ctx context.Context) (leave func(), err error) {
 	r.leaveAdmission = func() {}
-	if err := r.probe(ctx); err != nil || r.options.Background {
+	if err := r.beginProbe(ctx); err != nil || r.options.Background {
 		return func() {}, err
 	}
 	stopTiming := r.timed(&r.stats.Queue)

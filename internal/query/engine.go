@@ -101,20 +101,21 @@ type Config struct {
 // Engine answers queries for any tenant, and serves this node's part in those
 // of other nodes. It is safe for concurrent use.
 type Engine struct {
-	cfg        Config
-	prober     *probe.Prober
-	fanout     *fanout.Fanout
-	server     *scan.Server
-	promEngine *promengine.Engine
-	sandboxes  *sandboxes
-	costs      costCache
-	recent     recentPlans
-	histories  *hosttags.Cache
-	cache      *resultcache.Cache
-	windows    *shard.Windows
-	queues     queues
-	memory     *budget.Pool
-	metrics    *metrics
+	cfg         Config
+	prober      *probe.Prober
+	fanout      *fanout.Fanout
+	server      *scan.Server
+	promEngine  *promengine.Engine
+	sandboxes   *sandboxes
+	costs       costCache
+	aheadBudget aheadBudget
+	recent      recentPlans
+	histories   *hosttags.Cache
+	cache       *resultcache.Cache
+	windows     *shard.Windows
+	queues      queues
+	memory      *budget.Pool
+	metrics     *metrics
 	// reserve is separate from the scan server's, because its holder waits for scans that may need that one.
 	reserve *scan.Reserve
 	// worthCaching is a field so that tests can have small answers cached.
@@ -145,7 +146,9 @@ func New(cfg Config) *Engine {
 		Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
 		RetentionsVersion: cfg.Catalog.RetentionsVersion, Weights: cfg.Weights,
 	})
-	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
+	e.fanout = fanout.New(fanout.Config{
+		Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect, Stuck: e.prober.Stuck, Usual: e.prober.Usual,
+	})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows,
@@ -153,6 +156,7 @@ func New(cfg Config) *Engine {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
 		},
+		Positions: e.positions,
 		WaitApplied: func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error {
 			return cfg.Log.WaitApplied(ctx, multiraft.Group(p), readIndex)
 		},
@@ -223,9 +227,9 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
 	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
-	next.stats.Calls, next.lateHalves = r.finish().Calls, r.lateHalves
+	next.stats.Calls, next.lateHalves, next.options.looksSmall = r.finish().Calls, r.lateHalves, false
 	switch {
-	case errors.Is(err, errLateHalf):
+	case errors.Is(err, errLateHalf), errors.Is(err, errOldRetention):
 	case errors.Is(err, errResharded):
 		next.options.View = nil
 	case errors.Is(err, tenant.ErrDeleted):

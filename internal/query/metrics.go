@@ -15,6 +15,7 @@ type metrics struct {
 	calls     *prometheus.CounterVec
 	sandboxed *prometheus.CounterVec
 	reuses    *prometheus.CounterVec
+	ahead     *prometheus.CounterVec
 	points    prometheus.Counter
 }
 
@@ -46,6 +47,9 @@ func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
 		reuses: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_query_cache_reuses_total", Help: "Queries that tried to reuse steps of an earlier answer, by whether those still held.",
 		}, []string{"outcome"}),
+		ahead: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_query_reads_ahead_total", Help: "Small queries that read without waiting for their probe, by whether they had to read again.",
+		}, []string{"outcome"}),
 		points: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),
@@ -58,6 +62,14 @@ func (m *metrics) observeReuse(held bool) {
 		outcome = "reused"
 	}
 	m.reuses.WithLabelValues(outcome).Inc()
+}
+
+func (m *metrics) observeAhead(held bool) {
+	outcome := "again"
+	if held {
+		outcome = "once"
+	}
+	m.ahead.WithLabelValues(outcome).Inc()
 }
 
 func (m *metrics) observe(o Options, c Coverage, s Stats, err error) {

@@ -104,6 +104,7 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
 	a := &Answer{}
 	o.wasQuick = p.wasQuick.Load()
+	o.looksSmall = !o.Background && p.plan != nil && p.plan.Fits(s.grid()) && e.isSmall(tenant, tasksOf(p.plan, s.grid(), s.lookback))
 	var hold scan.Hold
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {

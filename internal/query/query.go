@@ -12,6 +12,8 @@
 //   - The node that was asked, called the coordinator, merges the results and evaluates the rest (packages
 //     plan and promengine).
 //
+// A small panel does the first three at once, and checks afterwards that its replicas had come far enough. See ahead.go.
+//
 // Invariants:
 //   - An answer marked complete reflects every point that was acknowledged before the query began, and each of
 //     them once.
@@ -100,8 +102,9 @@ type Options struct {
 	// Group, unless it is 0, tells the tenant's rule groups apart. The nodes then keep its long windows for its next evaluation.
 	Group uint64
 
-	spent    time.Duration // on parsing, which counts towards the timeout
-	wasQuick bool          // see Prepared
+	spent      time.Duration // on parsing, which counts towards the timeout
+	looksSmall bool          // so that it may read ahead
+	wasQuick   bool          // see Prepared
 }
 
 // Coverage says how far an answer can be trusted.

@@ -69,10 +69,12 @@ type read struct {
 	retention   time.Duration
 	sureTime    int64
 	readIndexes *probe.Result
-	waits       *sharedWaits // nil unless several tenants are read
-	coverage    Coverage
-	fetched     bool
-	split       bool // whether points were fetched for steps that span a resharding
+	// putOff is the probe that will give the readIndexes, if the read has begun without waiting for it.
+	putOff   *probe.Result
+	waits    *sharedWaits // nil unless several tenants are read
+	coverage Coverage
+	fetched  bool
+	split    bool // whether points were fetched for steps that span a resharding
 	// straddles says that a task has reached across a resharding, or nearly, so that the nodes find its series twice.
 	straddles bool
 	// slice is set while points are being fetched again, to be joined here.
@@ -181,15 +183,6 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	return err
 }
 
-// probe finds the read indexes of the tenant's partitions, unless the read has them already.
-func (r *read) probe(ctx context.Context) (err error) {
-	if r.tenant != nil && r.readIndexes == nil {
-		defer r.timed(&r.stats.Probe)()
-		r.readIndexes, err = r.prober.Probe(ctx, r.tenant.Layout.Partitions())
-	}
-	return err
-}
-
 // fetch runs the tasks on all of the tenant's partitions. For each task it
 // returns the results of the nodes. It adds their lagging series to the coverage.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
@@ -220,6 +213,9 @@ func (r *read) replicaLabel() string {
 // fetchWithLagging also returns the nodes' lagging series, still encoded. With laggingByTask, there are some for each task.
 func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagging [][][]byte, _ error) {
 	r.fetched = true
+	if err := r.probeUnlessSmall(ctx, tasks); err != nil {
+		return nil, nil, err
+	}
 	for i := range tasks {
 		r.selectors = append(r.selectors, tasks[i].Matchers)
 		if r.tenant != nil {
@@ -352,7 +348,12 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		return nil, err
 	}
 	defer leaveQueue()
-	return r.gatherAdmitted(ctx, tasks, partitions, leaveQueue)
+	replies, left, err := r.gatherAhead(ctx, tasks, partitions)
+	if err != nil || len(left) == 0 {
+		return replies, err
+	}
+	more, err := r.gatherAdmitted(ctx, tasks, left, leaveQueue)
+	return append(replies, more...), err
 }
 
 func (r *read) gatherAdmitted(ctx context.Context, tasks []scan.Task, partitions []model.Partition, leaveQueue func()) (replies []*scan.Reply, err error) {

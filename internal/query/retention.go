@@ -14,14 +14,18 @@ const keepAll = time.Duration(math.MaxInt64)
 // be one that has since been raised, so others are asked. So they are if it may have been lowered.
 // If nobody can say, the read hides nothing.
 func (r *read) confirmRetention(ctx context.Context, minT int64) {
-	own := r.tenant.Settings.Retention()
-	if r.retention != 0 || (minT > r.cfg.Clock.Now().Add(expiryMargin-own).UnixMilli() && !r.mayHaveOldRetention()) {
+	if !r.mustConfirmRetention(minT) {
 		return
 	}
 	r.retention = cmp.Or(r.currentRetention(ctx), keepAll)
 	if r.cfg.SureTime != nil {
 		r.sureTime = r.cfg.SureTime(ctx, r.retention)
 	}
+}
+
+func (r *read) mustConfirmRetention(minT int64) bool {
+	own := r.tenant.Settings.Retention()
+	return r.retention == 0 && (minT <= r.cfg.Clock.Now().Add(expiryMargin-own).UnixMilli() || r.mayHaveOldRetention())
 }
 
 // mayHaveOldRetention reports whether the nodes that answered the probe know of a change of retention that the read's tenant lacks.

@@ -32,6 +32,10 @@ type Config struct {
 	Silence func(rpc.NodeID) time.Duration
 	// LostToHedge is told of a node whose call lost to a hedge.
 	LostToHedge func(rpc.NodeID)
+	// Stuck, if set, is told too if the call was of a background job, and so had been waited for longer.
+	Stuck func(rpc.NodeID)
+	// Usual, if set, is the round trip of a call that takes no work, as things are.
+	Usual func() time.Duration
 }
 
 // Fanout holds what all the reads of one node share.
@@ -67,6 +71,8 @@ type Job[R any] struct {
 	Large bool
 	// Placement, if set, asks for the fewest nodes, and for the same ones each time. It names a partition's replicas.
 	Placement func(model.Partition) []rpc.NodeID
+	// Unprobed says that no node has just been heard from. Most may then be silent for a fault that they share, as in one zone.
+	Unprobed bool
 	// Background says that no person is waiting, so that a hedge is seldom worth its cost.
 	Background bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
@@ -195,7 +201,7 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 			return result, hedge
 		case result := <-hedgeResult:
 			if result.complete() {
-				r.cfg.LostToHedge(c.Node)
+				r.noteLoser(c.Node)
 				return result, nil
 			}
 			hedge = func() Result[R] { return result }
@@ -214,6 +220,13 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 				}
 			}
 		}
+	}
+}
+
+func (r *run[R]) noteLoser(node rpc.NodeID) {
+	r.cfg.LostToHedge(node)
+	if r.job.Background && r.cfg.Stuck != nil {
+		r.cfg.Stuck(node)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	// perCall is about what it takes to send a call and take in its answer. The waits
 	// above allow for fewCalls side by side.
 	perCall, fewCalls = 100 * time.Microsecond, 16
+	// usualTrips are added to the waits above.
+	usualTrips = 2
 	// backgroundFactor stretches the waits of a background job.
 	backgroundFactor = 10
 )
@@ -67,6 +69,11 @@ func (r *run[R]) expected(c Call) time.Duration {
 // reasonToHedge decides whether a call is due a hedge. If so, it returns the budget that must pay for the hedge, and
 // its price. Otherwise the budget is nil.
 func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Duration) (Why, *hedgeBudget, int) {
+	if r.cfg.Usual != nil {
+		// Where every call is slow, the budget must last for those that are slower still.
+		slack := usualTrips * r.cfg.Usual()
+		elapsed, silence = elapsed-slack, silence-slack
+	}
 	if r.job.Background {
 		elapsed = elapsed / backgroundFactor
 		silence = silence / backgroundFactor
@@ -75,9 +82,9 @@ func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Durati
 	// A hedge must do again whatever the node did before it fell silent.
 	worked := elapsed - silence - firstCheck
 	switch {
-	case f.mostlyOut():
-	case silence > stalledAfter+max(expected/8, worked/2):
+	case silence > stalledAfter+max(expected/8, worked/2) && (r.job.Unprobed || !f.mostlyOut()):
 		return Stalled, &r.stalls, 1
+	case f.mostlyOut():
 	case elapsed > lateAfter+2*expected:
 		return Late, &r.delays, 1 + weight(expected)
 	}

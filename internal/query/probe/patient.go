@@ -19,7 +19,7 @@ const closeBehind = 32
 // than it loses by waiting for them.
 type Patient struct{ *Result }
 
-// Patient waits for at most so long for the nodes that have not answered yet.
+// Patient waits for at most so long for the nodes that have not answered yet, unless they were silent before.
 func (s *Result) Patient(ctx context.Context, wait time.Duration) Patient {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -35,7 +35,17 @@ func (s *Result) Patient(ctx context.Context, wait time.Duration) Patient {
 func (s *Result) isOwedAnswers() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.pending) > 0
+	return s.awaitsAny()
+}
+
+// awaitsAny needs the lock.
+func (s *Result) awaitsAny() bool {
+	for node := range s.pending {
+		if !s.has(node, silent) {
+			return true
+		}
+	}
+	return false
 }
 
 // Candidates prefers every node that has answered and is keeping up.

@@ -14,9 +14,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,9 +40,6 @@ const (
 	slowAnswer = 25 * time.Millisecond
 	suspectFor = 3 * time.Second
 
-	// No read counts on a node that has owed an answer for silentAfter, until it gives one.
-	silentAfter = 10 * time.Millisecond
-
 	// A node that has answered a probe after more than busyAnswer counts as busy for the next stallLimit.
 	busyAnswer = 100 * time.Millisecond
 )
@@ -63,12 +60,14 @@ type Config struct {
 
 // Prober asks other nodes for their positions, and tells them this node's.
 type Prober struct {
-	cfg Config
+	cfg   Config
+	usual atomic.Int64 // see Usual
 
 	mu       sync.Mutex
 	peers    map[rpc.NodeID]*peer         // only those with a probe on its way, or unanswered
 	suspects map[rpc.NodeID]time.Duration // and until when
 	busy     map[rpc.NodeID]time.Duration // likewise
+	paces    map[rpc.NodeID]pace
 }
 
 // peer is the state of the probes to one node.
@@ -89,7 +88,7 @@ type question struct {
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}, busy: map[rpc.NodeID]time.Duration{}}
+	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}, busy: map[rpc.NodeID]time.Duration{}, paces: map[rpc.NodeID]pace{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
@@ -154,44 +153,6 @@ func (p *Prober) Suspect(node rpc.NodeID) {
 	p.suspects[node] = p.cfg.Clock.Mono() + suspectFor
 }
 
-func (p *Prober) currentSuspects() map[rpc.NodeID]bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	nodes := make(map[rpc.NodeID]bool, len(p.suspects))
-	now := p.cfg.Clock.Mono()
-	for node, until := range p.suspects {
-		if now < until {
-			nodes[node] = true
-		} else {
-			delete(p.suspects, node)
-		}
-	}
-	if p.cfg.Weights != nil {
-		for node, weight := range p.cfg.Weights() {
-			if rand.Float64() >= weight {
-				nodes[node] = true
-			}
-		}
-	}
-	return nodes
-}
-
-// silentNodes returns those that owe an answer for longer than a healthy node takes.
-func (p *Prober) silentNodes() (nodes map[rpc.NodeID]bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := p.cfg.Clock.Mono()
-	for node, l := range p.peers {
-		if l.down || now-l.since > silentAfter {
-			if nodes == nil {
-				nodes = map[rpc.NodeID]bool{}
-			}
-			nodes[node] = true
-		}
-	}
-	return nodes
-}
-
 func (p *Prober) peer(node rpc.NodeID) *peer {
 	l := p.peers[node]
 	if l == nil {
@@ -236,6 +197,7 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		l.next = nil
 		p.mu.Unlock()
 
+		sentAt := p.cfg.Clock.Mono()
 		positions, retentions, err := p.call(node, questions)
 
 		p.mu.Lock()
@@ -248,6 +210,7 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		l.down = turnedAway || errors.Is(err, rpc.ErrConnectionRefused)
 		if err == nil {
 			now := p.cfg.Clock.Mono()
+			p.notePace(node, now-sentAt, now)
 			if now-l.since > slowAnswer {
 				p.suspects[node] = now + suspectFor
 			}

@@ -35,11 +35,10 @@ const manyNodes, stragglers = 64, 8
 // goes on taking in late answers, and is safe for concurrent use.
 type Result struct {
 	replicas      func(model.Partition) []rpc.NodeID
-	suspects      map[rpc.NodeID]bool
-	silent        map[rpc.NodeID]bool // as the probe began
-	decided       chan struct{}       // closed once every partition has a majority
-	nearlyDecided chan struct{}       // signalled when a probe of bare majorities lacks only stragglers
-	allHeard      chan struct{}       // signalled when no node owes an answer
+	doubts        map[rpc.NodeID]doubts // as the probe began
+	decided       chan struct{}         // closed once every partition has a majority
+	nearlyDecided chan struct{}         // signalled when a probe of bare majorities lacks only stragglers
+	allHeard      chan struct{}         // signalled when only silent nodes owe an answer
 
 	mu      sync.Mutex
 	tracker *quorum.Tracker
@@ -59,33 +58,51 @@ type answer struct {
 // Probe returns as soon as a majority has answered for each partition. If none does, it returns well within a second,
 // unless it lacks only a node that has just stalled or stopped. It fails only if ctx ends.
 func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Result, error) {
+	s := p.Begin(partitions)
+	if err := p.Await(ctx, s); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Begin is the first half of Probe. It sends the first questions, and does not wait.
+func (p *Prober) Begin(partitions []model.Partition) *Result {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
 		groups[i] = uint32(partition)
 	}
 	s := &Result{
-		replicas: p.cfg.Replicas, suspects: p.currentSuspects(), silent: p.silentNodes(),
-		decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
+		replicas: p.cfg.Replicas, decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
 		allHeard: make(chan struct{}, 1), tracker: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
 	}
-	if len(groups) == 0 {
-		return s, nil
+	questions := s.unasked()
+	s.doubts = p.doubtsOf(questions)
+	p.enqueue(s, s.ask(questions, true))
+	return s
+}
+
+// Await is the second half.
+func (p *Prober) Await(ctx context.Context, s *Result) error {
+	if s.IsDecided() {
+		return nil
 	}
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
 	for round := 0; round < rounds || p.isWorthWaiting(ctx, s, round); round++ {
-		p.enqueue(s, s.questions(round == 0))
+		if round > 0 {
+			p.enqueue(s, s.ask(s.unasked(), false))
+		}
 		select {
 		case <-s.nearlyDecided:
 		case <-s.decided:
-			return s, nil
+			return nil
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		case <-timer.C:
 			timer.Reset(retryInterval)
 		}
 	}
-	return s, nil
+	return nil
 }
 
 // isWorthWaiting reports whether each missing majority lacks only one stalled node, and the caller has time to spare.
@@ -127,8 +144,8 @@ func (s *Result) hasAnswered(node rpc.NodeID) bool {
 	return slices.ContainsFunc(s.answers, func(a answer) bool { return a.node == node })
 }
 
-// questions lists what to ask of whom, leaving out nodes that still owe an answer.
-func (s *Result) questions(first bool) map[rpc.NodeID][]uint32 {
+// unasked lists what to ask of whom, leaving out nodes that still owe an answer.
+func (s *Result) unasked() map[rpc.NodeID][]uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	questions := map[rpc.NodeID][]uint32{}
@@ -148,6 +165,13 @@ func (s *Result) questions(first bool) map[rpc.NodeID][]uint32 {
 			}
 		}
 	}
+	return questions
+}
+
+// ask returns those of some questions that are to be sent now, and awaits their answers.
+func (s *Result) ask(questions map[rpc.NodeID][]uint32, first bool) map[rpc.NodeID][]uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.askAgainAt = 0
 	if first && len(questions) > manyNodes {
 		s.keepBareMajorities(questions)
@@ -168,7 +192,7 @@ func (s *Result) keepBareMajorities(questions map[rpc.NodeID][]uint32) {
 	}
 	for node, groups := range questions {
 		rank := min(len(groups), len(ranks)-1)
-		if s.suspects[node] {
+		if s.has(node, suspect) {
 			rank = 0
 		}
 		ranks[rank] = append(ranks[rank], node)
@@ -223,7 +247,7 @@ func (s *Result) recordFailure(node rpc.NodeID) {
 
 func (s *Result) hear(node rpc.NodeID) {
 	delete(s.pending, node)
-	if len(s.pending) == 0 && len(s.allHeard) == 0 {
+	if len(s.allHeard) == 0 && !s.awaitsAny() {
 		s.allHeard <- struct{}{}
 	}
 }
@@ -262,7 +286,7 @@ func (s *Result) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.No
 	ready := nodes[len(dst):][:preferred]
 	trusted := 0
 	for i, node := range ready {
-		if !s.suspects[node] {
+		if !s.has(node, suspect) {
 			ready[i], ready[trusted] = ready[trusted], node
 			trusted++
 		}

@@ -11,7 +11,7 @@ import (
 // a probe first is chance, so it prefers all but those against which something is known. It waits for none.
 type Steady struct{ *Result }
 
-// Candidates prefers every trusted node that is keeping up, or whose answer is still on its way.
+// Candidates prefers every node that is neither slow nor far behind. Its answer may still be on its way.
 func (s Steady) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, preferred int) {
 	nodes, preferred = s.Result.Candidates(dst, p)
 	readIndex, ok := s.ReadIndex(p)
@@ -19,7 +19,7 @@ func (s Steady) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.Nod
 		return nodes, preferred
 	}
 	fit := moveToFront(nodes[len(dst):], func(node rpc.NodeID) bool {
-		return !s.suspects[node] && (s.isAwaited(node) || s.hasApplied(node, p, readIndex.Index-min(readIndex.Index, closeBehind)))
+		return !s.has(node, slow) && (s.isAwaited(node) || s.hasApplied(node, p, readIndex.Index-min(readIndex.Index, closeBehind)))
 	})
 	if fit == 0 {
 		return nodes, preferred
@@ -31,7 +31,7 @@ func (s Steady) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.Nod
 func (s *Result) isAwaited(node rpc.NodeID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pending[node] && !s.silent[node]
+	return s.pending[node] && !s.has(node, silent)
 }
 
 // moveToFront puts first the nodes that pass a test, and counts them. It keeps the order within both parts.

@@ -143,7 +143,9 @@ type ScanRequest struct {
 	LateHalves []uint64 `protobuf:"fixed64,111,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
 	LateAfter  int64    `protobuf:"varint,112,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
 	// Unless it is 0, a hash of the rule group that asks, and for which the node may keep long windows. Earlier releases ignore it.
-	Group         uint64 `protobuf:"fixed64,130,opt,name=group,proto3" json:"group,omitempty"`
+	Group uint64 `protobuf:"fixed64,130,opt,name=group,proto3" json:"group,omitempty"`
+	// From cluster version 11: the read indexes are not known yet. Each replica applies what it knows to be committed, and the reply says how far that was.
+	TellsApplied  bool `protobuf:"varint,131,opt,name=tells_applied,json=tellsApplied,proto3" json:"tells_applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *ScanRequest) GetGroup() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetTellsApplied() bool {
+	if x != nil {
+		return x.TellsApplied
+	}
+	return false
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +485,9 @@ type ScanReply struct {
 	// The partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
 	Unwitnessed []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	// The points that kept windows stood for, beside those that were read.
-	KeptPoints    int64 `protobuf:"varint,130,opt,name=kept_points,json=keptPoints,proto3" json:"kept_points,omitempty"`
+	KeptPoints int64 `protobuf:"varint,130,opt,name=kept_points,json=keptPoints,proto3" json:"kept_points,omitempty"`
+	// For a request with tells_applied: pairs of a partition, and how far its replica had applied the log before it was read.
+	Applied       []uint64 `protobuf:"varint,131,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +725,13 @@ func (x *ScanReply) GetKeptPoints() int64 {
 	return 0
 }
 
+func (x *ScanReply) GetApplied() []uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 // A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -775,7 +793,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xec\b\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\x92\t\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -826,8 +844,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"lateHalves\x12\x1d\n" +
 	"\n" +
 	"late_after\x18p \x01(\x03R\tlateAfter\x12\x15\n" +
-	"\x05group\x18\x82\x01 \x01(\x06R\x05groupB\r\n" +
-	"\v_generation\"\xec\x06\n" +
+	"\x05group\x18\x82\x01 \x01(\x06R\x05group\x12$\n" +
+	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsAppliedB\r\n" +
+	"\v_generation\"\x87\a\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -862,7 +881,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"lateHalves\x12 \n" +
 	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\x12 \n" +
 	"\vkept_points\x18\x82\x01 \x01(\x03R\n" +
-	"keptPoints\"8\n" +
+	"keptPoints\x12\x19\n" +
+	"\aapplied\x18\x83\x01 \x03(\x04R\aapplied\"8\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"

@@ -194,6 +194,7 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 			time.Sleep(n.cluster.cfg.ReadTime)
 		} else {
 			n.Probes.Add(1)
+			time.Sleep(n.cluster.cfg.ProbeTime)
 		}
 		var fault Fault
 		err := n.cluster.await(ctx, func() bool {

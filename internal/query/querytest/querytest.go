@@ -47,8 +47,8 @@ type Config struct {
 	Clock clock.Clock
 	// Version is the cluster's; 0 is the newest.
 	Version release.Version
-	// ReadTime is how long each call to read takes.
-	ReadTime time.Duration
+	// ReadTime is how long each call to read takes, and ProbeTime each probe of another node.
+	ReadTime, ProbeTime time.Duration
 }
 
 // Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/querypb"
@@ -27,6 +28,8 @@ type Reply struct {
 	Lost []model.Partition
 	// Recoveries are those of the partitions read that may have lost points which the tasks select.
 	Recoveries []Recovery
+	// Applied says, if the request asks for it, how far the replicas had applied their logs before they were read.
+	Applied []Source
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
 	// Hold has no time before the Watermark, once the reply has been decoded.
@@ -91,6 +94,9 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 	for _, r := range p.Recoveries {
 		m.Recoveries = append(m.Recoveries, &querypb.Recovery{Partition: uint32(r.Partition), At: r.At})
 	}
+	for _, s := range p.Applied {
+		m.Applied = append(m.Applied, uint64(s.Partition), s.ReadIndex.Index)
+	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
 		m.LimitDetail = []byte(excess.Detail)
@@ -147,6 +153,9 @@ func DecodeReply(body []byte) (*Reply, error) {
 	}
 	for _, r := range m.Recoveries {
 		p.Recoveries = append(p.Recoveries, Recovery{model.Partition(r.Partition), r.At})
+	}
+	for pairs := m.Applied; len(pairs) >= 2; pairs = pairs[2:] {
+		p.Applied = append(p.Applied, Source{model.Partition(pairs[0]), quorum.ReadIndex{Index: pairs[1]}})
 	}
 	switch {
 	case m.Limit != "":

@@ -54,6 +54,8 @@ type Request struct {
 	MaxWork time.Duration
 	// CatchUpTimeout is how long to wait for replicas that are behind.
 	CatchUpTimeout time.Duration
+	// TellsApplied asks for Reply.Applied, in place of the sources' read indexes.
+	TellsApplied bool
 	// ChangesSince, unless it is 0, asks for Reply.Changes. It is a time on the partitions' clocks.
 	ChangesSince int64
 	Sources      []Source
@@ -155,7 +157,7 @@ func (q *Request) Encode() ([]byte, error) {
 		Retention: int64(q.Retention), SureTime: q.SureTime, CompleteBeyond: q.CompleteBeyond, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, Group: q.Group,
-		FollowsTargets: q.FollowsTargets, LateHalves: q.LateHalves, LateAfter: q.LateAfter,
+		FollowsTargets: q.FollowsTargets, LateHalves: q.LateHalves, LateAfter: q.LateAfter, TellsApplied: q.TellsApplied,
 		WithoutJunctions: true, // Or a node of the last release would add them.
 		Partitions:       make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
@@ -191,7 +193,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable, Check: Check(m.Check),
 		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, Group: m.Group,
-		FollowsTargets: m.FollowsTargets, LateHalves: m.LateHalves, LateAfter: m.LateAfter,
+		FollowsTargets: m.FollowsTargets, LateHalves: m.LateHalves, LateAfter: m.LateAfter, TellsApplied: m.TellsApplied,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

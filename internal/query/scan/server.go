@@ -63,6 +63,8 @@ type Config struct {
 	// Fetch runs a request's tasks on some partitions, wherever those are. It returns the results of those that can be read, and the others.
 	Fetch       func(ctx context.Context, t *tenant.Tenant, q *Request, lease *budget.Lease, partitions []model.Partition) ([][]byte, []model.Partition, error)
 	WaitApplied func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error
+	// Positions reports on this node's replicas, for requests that ask how far those have applied their logs.
+	Positions func(groups []uint32) []quorum.Position
 }
 
 // Server answers Requests.
@@ -128,7 +130,7 @@ func (s *Server) serve(ctx context.Context, q *Request) (_ []byte, err error) {
 		}
 		i := slices.Index(partitions, damage.Partition)
 		partitions, replicas = slices.Concat(partitions[:i], partitions[i+1:]), slices.Delete(replicas, i, i+1)
-		reply = &Reply{Refused: append(reply.Refused, damage.Partition), Damaged: append(reply.Damaged, damage.Partition), Lost: reply.Lost}
+		reply = &Reply{Refused: append(reply.Refused, damage.Partition), Damaged: append(reply.Damaged, damage.Partition), Lost: reply.Lost, Applied: reply.Applied}
 		if damage.IsLost() {
 			reply.Lost = append(reply.Lost, damage.Partition)
 		}
@@ -252,6 +254,15 @@ func (s *Server) hasCaughtUp(ctx context.Context, q *Request, source Source, r R
 	return s.cfg.WaitApplied(ctx, source.Partition, source.ReadIndex) == nil
 }
 
+// ownReadIndex is all that a replica knows to be committed. It is false if the replica has yet to catch up after a start.
+func (s *Server) ownReadIndex(p model.Partition) (quorum.ReadIndex, bool) {
+	positions := s.cfg.Positions([]uint32{uint32(p)})
+	if len(positions) == 0 {
+		return quorum.ReadIndex{}, false
+	}
+	return quorum.ReadIndex{Index: positions[0].Commit}, true
+}
+
 // await returns the partitions whose replicas have caught up in time, and refuses the others.
 func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.Partition, []Replica) {
 	ctx, cancel := context.WithTimeout(ctx, q.CatchUpTimeout)
@@ -260,7 +271,13 @@ func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.P
 	replicas := slices.Grow([]Replica(nil), len(q.Sources))
 	for _, source := range q.Sources {
 		r, ok := s.cfg.Replica(source.Partition)
+		if ok && q.TellsApplied {
+			source.ReadIndex, ok = s.ownReadIndex(source.Partition)
+		}
 		if ok && s.hasCaughtUp(ctx, q, source, r) {
+			if q.TellsApplied {
+				reply.Applied = append(reply.Applied, source)
+			}
 			partitions = append(partitions, source.Partition)
 			replicas = append(replicas, r)
 		} else {
