@@ -4,7 +4,7 @@
 // index among any majority covers every write that was acknowledged before they were asked.
 //
 // One call to each node for each query would be too many, so queries share them. A node is sent one probe at a
-// time, and whoever needs its positions meanwhile joins the next probe. Nobody joins one that has been sent,
+// time, or a few if it is slow to answer, and whoever needs its positions meanwhile joins the next. Nobody joins one that has been sent,
 // because its answer may predate a write that the newcomer must see. Each node has its own queue, so a node that
 // stalls delays only those who cannot do without it.
 package probe
@@ -34,6 +34,9 @@ const method rpc.Method = "query.probe"
 const (
 	// callTimeout bounds how long questions pile up behind a probe that is lost.
 	callTimeout = time.Second
+
+	// A question need not wait for a probe that has been out for overlapAfter and a quarter of the usual round trip, unless mostOut are.
+	overlapAfter, mostOut = 5 * time.Millisecond, 4
 
 	// A node that takes longer than slowAnswer to answer a probe is a suspect for the next suspectFor. A suspect
 	// is read from only if no other replica is as up to date.
@@ -73,7 +76,8 @@ type Prober struct {
 // peer is the state of the probes to one node.
 type peer struct {
 	next       []question
-	sending    bool
+	out        int           // probes that are on their way
+	sentAt     time.Duration // the last of them
 	unanswered bool          // a probe has been sent since the last answer
 	since      time.Duration // when the first of those was
 	down       bool          // the last probe showed that the node is not running, or not yet serving
@@ -180,11 +184,12 @@ func (p *Prober) enqueue(s *Result, questions map[rpc.NodeID][]uint32) {
 }
 
 func (p *Prober) start(node rpc.NodeID, l *peer) {
+	now := p.cfg.Clock.Mono()
 	if !l.unanswered {
-		l.unanswered, l.since = true, p.cfg.Clock.Mono()
+		l.unanswered, l.since = true, now
 	}
-	if !l.sending {
-		l.sending = true
+	if l.out == 0 || (len(l.next) > 0 && l.out < mostOut && now-l.sentAt >= overlapAfter+p.Usual()/4) {
+		l.out, l.sentAt = l.out+1, now
 		go p.send(node, l)
 	}
 }
@@ -193,16 +198,16 @@ func (p *Prober) start(node rpc.NodeID, l *peer) {
 func (p *Prober) send(node rpc.NodeID, l *peer) {
 	for more := true; more; {
 		p.mu.Lock()
-		questions := l.next
-		l.next = nil
+		questions, sentAt := l.next, p.cfg.Clock.Mono()
+		l.next, l.sentAt = nil, sentAt
 		p.mu.Unlock()
 
-		sentAt := p.cfg.Clock.Mono()
 		positions, retentions, err := p.call(node, questions)
 
 		p.mu.Lock()
-		more = len(l.next) > 0
-		l.sending = more
+		if more = len(l.next) > 0; !more {
+			l.out--
+		}
 		_, turnedAway := errors.AsType[*rpc.RemoteError](err)
 		if !l.down {
 			l.downSince = p.cfg.Clock.Mono()
@@ -211,14 +216,15 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		if err == nil {
 			now := p.cfg.Clock.Mono()
 			p.notePace(node, now-sentAt, now)
-			if now-l.since > slowAnswer {
+			took := now - min(l.since, sentAt)
+			if took > slowAnswer {
 				p.suspects[node] = now + suspectFor
 			}
-			if now-l.since > busyAnswer {
+			if took > busyAnswer {
 				p.busy[node] = now + stallLimit
 			}
 			l.since = now
-			if !more {
+			if l.out == 0 {
 				delete(p.peers, node)
 			}
 		}

@@ -300,3 +300,49 @@ func TestASteadyReadPrefersAnyReplicaUnlessItIsSilentOrFarBehind(t *testing.T) {
 		require.ElementsMatch(t, []rpc.NodeID{3, 4}, preferred())
 	})
 }
+
+func TestAProbeDoesNotWaitForTheAnswerToAMuchEarlierOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const roundTrip, queries = 40 * time.Millisecond, 1000
+		p, replicas := start(t, 2, 3, 4)
+		for _, r := range replicas {
+			r.delay.Store(int64(roundTrip))
+		}
+		var waited atomic.Int64
+		for range queries {
+			go func() {
+				began := time.Now()
+				probe(t, p)
+				waited.Add(int64(time.Since(began)))
+			}()
+			time.Sleep(7 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		require.Less(t, time.Duration(waited.Load()/queries), roundTrip*6/5)
+	})
+}
+
+func TestNodesAreSlowOrSilentOnlyBesideTheOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		preferred := func() []rpc.NodeID {
+			for range 500 {
+				go probe(t, p)
+				time.Sleep(20 * time.Millisecond)
+			}
+			s := p.Begin(partition)
+			nodes, n := Ahead{s}.Candidates(nil, 0)
+			require.NoError(t, p.Await(t.Context(), s))
+			steady, m := Steady{s}.Candidates(nil, 0)
+			require.ElementsMatch(t, nodes[:n], steady[:m])
+			return nodes[:n]
+		}
+		for _, r := range replicas {
+			r.delay.Store(int64(40 * time.Millisecond))
+		}
+		require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, preferred())
+		replicas[2].delay.Store(int64(400 * time.Millisecond))
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, preferred())
+		time.Sleep(2 * time.Second)
+	})
+}
