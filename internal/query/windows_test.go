@@ -27,6 +27,7 @@ var longRules = []string{
 	`sum by (zone) (rate(n{host=~"1.*"}[20m])) / sum by (zone) (rate(n[20m]))`,
 	`increase(n[10m] offset 3m)`,
 	`resets(n[20m])`,
+	`rate(n[2m]) + rate(n[5m])`,
 	`changes(level[15m])`,
 	`delta(n[15m])`,
 	`count_over_time(n[15m])`,

@@ -88,12 +88,18 @@ type keptWindow struct {
 	isClosed bool
 }
 
+// grow takes memory for windows of some range. The short ones, which gain least, leave half of the budget to the others.
+func (w *Windows) grow(tenant string, windowRange, bytes int64) bool {
+	const short = 5 * 60_000
+	return (windowRange > short || w.memory.Used()+bytes <= w.memory.Size()/2) && w.memory.Take(budget.Holder{Tenant: tenant}, bytes)
+}
+
 // take returns nil if the table is in use, or if there is none and may be none.
 func (w *Windows) take(key windowsKey, mayCreate bool) *windowTable {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	t := w.tables[key]
-	if t == nil && mayCreate && w.memory.Take(budget.Holder{Tenant: key.tenant}, bytesPerTable) {
+	if t == nil && mayCreate && w.grow(key.tenant, key.Range, bytesPerTable) {
 		t = &windowTable{bytes: bytesPerTable}
 		w.tables[key] = t
 	}

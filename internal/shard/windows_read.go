@@ -16,7 +16,7 @@ type WindowReader struct {
 	owner *Windows
 	table *windowTable
 	set   *Set
-	run   outline.Run
+	what  Repeated
 	// The windows start from the set's MinT to lastStart, and end from firstEnd to its MaxT.
 	lastStart, firstEnd int64
 	movesOn             bool
@@ -37,7 +37,7 @@ func (w *Windows) Open(set *Set, what Repeated, spread int64, movesOn bool) *Win
 		return nil
 	}
 	r := &WindowReader{
-		owner: w, table: table, set: set, run: what.Run, lastStart: sel.MinT + spread, firstEnd: sel.MaxT - spread, movesOn: movesOn,
+		owner: w, table: table, set: set, what: what, lastStart: sel.MinT + spread, firstEnd: sel.MaxT - spread, movesOn: movesOn,
 		parts: make([]*windowPart, len(set.f.shards)), windows: make([]*keptWindow, set.Len()),
 	}
 	for from, to := 0, 0; from < set.Len(); from = to {
@@ -62,10 +62,10 @@ func (r *WindowReader) Close() {
 
 // resize reports whether the table may take so many more bytes, and accounts for them.
 func (r *WindowReader) resize(bytes int64) bool {
-	holder := budget.Holder{Tenant: r.set.f.sel.Tenant}
+	tenant := r.set.f.sel.Tenant
 	if bytes <= 0 {
-		r.owner.memory.Give(holder, -bytes)
-	} else if !r.owner.memory.Take(holder, bytes) {
+		r.owner.memory.Give(budget.Holder{Tenant: tenant}, -bytes)
+	} else if !r.owner.grow(tenant, r.what.Range, bytes) {
 		return false
 	}
 	r.table.bytes += bytes
@@ -156,7 +156,7 @@ func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut 
 	}
 	// A rule that is a few windows behind the rest of its group must not take their outlines back.
 	if r.movesOn && (w.end <= r.firstEnd || !isNear(w.end, r.firstEnd)) {
-		if w.end, w.isClosed = r.firstEnd, !r.set.latest(i).inMemory; !w.Pack(&p, w.end, r.run) {
+		if w.end, w.isClosed = r.firstEnd, !r.set.latest(i).inMemory; !w.Pack(&p, w.end, r.what.Run) {
 			*w = keptWindow{}
 		}
 	}

@@ -189,7 +189,7 @@ func TestAKeptWindowGivesWhatAFullReadDoes(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 1))
 			run := []outline.Run{outline.Rising, outline.Rising, outline.Rising, outline.Rising, outline.Level, outline.Any}[seed/3%6]
-			w := newWindowWorld(t, Repeated{Group: 1, Range: []int64{900_000, 1_800_000, 3_600_000}[seed%3], Run: run}, 1<<30)
+			w := newWindowWorld(t, Repeated{Group: 1, Range: []int64{300_000, 1_800_000, 3_600_000}[seed%3], Run: run}, 1<<30)
 			values, backlog := make([]float64, 10), []model.Series{}
 			for now := start; now < start+150*60_000; now += 15_000 {
 				w.scrapeAll(rng, now, values, &backlog)
@@ -209,7 +209,7 @@ func TestAKeptWindowGivesWhatAFullReadDoes(t *testing.T) {
 				w.compare(end, 1, true, everything("red", "odd", "1"))
 				w.compare(end, 1, true, everything("red"))
 			}
-			require.Greater(t, w.shortened, w.read/5)
+			require.Greater(t, w.shortened, w.read/20)
 		})
 	}
 }
@@ -291,4 +291,15 @@ func TestKeptWindowsLoseThePointsOfABlockThatIsDropped(t *testing.T) {
 	settleBlocks(t, w.sh, *now)
 	w.retention = 0
 	require.Equal(t, 4, next())
+}
+
+func TestShortWindowsLeaveHalfOfTheBudgetToLongOnes(t *testing.T) {
+	w, _, next := steadyWindows(t, 1<<20)
+	require.True(t, w.memory.Take(budget.Holder{Tenant: "blue"}, w.memory.Size()/2))
+	w.what.Range = 300_000
+	next()
+	require.Equal(t, w.memory.Size()/2, w.memory.Used())
+	w.what.Range++
+	next()
+	require.Greater(t, w.memory.Used(), w.memory.Size()/2)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // shortRange is the longest window that is not worth keeping. See journal/rules-that-keep-their-windows.md.
-const shortRange = 5 * 60_000
+const shortRange = 60_000
 
 // runOf returns the neighbouring points of which a function needs only the ends and their number, or 0 if it needs all.
 func runOf(function string) outline.Run {
