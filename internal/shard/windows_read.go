@@ -147,15 +147,18 @@ func (r *WindowReader) Has(i int) bool { return r != nil && r.windows[i] != nil 
 // series has histograms, it may leave out the rest. It returns how many that are.
 func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut int64, err error) {
 	w, p := r.windows[i], outline.Points{T: into.T, V: into.V, Skipped: into.Skipped}
-	if !r.moveOn(ctx, i, &p, into.Room) {
+	ok, tookFiles := r.moveOn(ctx, i, &p, into.Room)
+	if !ok {
 		if err := r.set.Read(ctx, i, into); err != nil || len(into.Histograms) > 0 {
 			return 0, err
 		}
 		p = outline.Points{T: into.T[:0], V: into.V[:0], Skipped: into.Skipped[:0]}
 		p.Append(into.T, into.V)
 	}
+	// Packing costs as much as the rest, so an outline stays for a few windows while the head has all that it lacks.
 	// A rule that is a few windows behind the rest of its group must not take their outlines back.
-	if r.movesOn && (w.end <= r.firstEnd || !isNear(w.end, r.firstEnd)) {
+	stillServes := ok && !tookFiles && r.firstEnd-w.end < min(r.what.Range/4, windowsIdle.Milliseconds()/3)
+	if r.movesOn && !stillServes && (w.end <= r.firstEnd || !isNear(w.end, r.firstEnd)) {
 		if w.end, w.isClosed = r.firstEnd, !r.set.latest(i).inMemory; !w.Pack(&p, w.end, r.what.Run) {
 			*w = keptWindow{}
 		}
@@ -166,10 +169,10 @@ func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut 
 
 // moveOn makes the new windows' points out of the last one's outline. It reports false if they must be read in full, which
 // also finds out whether an error concerns them.
-func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, room func(bytes int) error) bool {
+func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, room func(bytes int) error) (ok, tookFiles bool) {
 	w, l, sel := r.windows[i], *r.set.latest(i), &r.set.f.sel
 	if w.end == 0 || w.end > r.firstEnd || w.end < sel.MinT {
-		return false
+		return false, false
 	}
 	w.Unpack(p, w.end)
 	reader := r.set.store.readers.Get().(*reader)
@@ -178,7 +181,9 @@ func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, roo
 	span.Room = room
 	defer span.Trim()
 	read := func(minT, maxT int64) bool {
-		return minT >= r.set.f.shards[l.part].cutoff && r.set.readSpan(ctx, reader, i, &l, minT, maxT, span) == nil && len(span.Histograms) == 0
+		ok := minT >= r.set.f.shards[l.part].cutoff && r.set.readSpan(ctx, reader, i, &l, minT, maxT, span) == nil
+		tookFiles = tookFiles || reader.used > 0
+		return ok && len(span.Histograms) == 0
 	}
 
 	next := sel.MinT
@@ -189,25 +194,25 @@ func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, roo
 	if from, to, found := p.Hole(sel.MinT, r.lastStart); found {
 		l.lifetime = l.lifetime.Union(seriestable.Between(from, to)) // It covers only the set's span.
 		if !read(from, to) {
-			return false
+			return false, false
 		}
 		whole := outline.Points{T: span.T[:0], V: span.V[:0], Skipped: span.Skipped[:0]}
 		whole.Append(span.T, span.V)
 		span.Skipped = whole.Skipped
 		if !p.Fill(&whole) {
-			return false
+			return false, false
 		}
 		if _, _, found := p.Hole(sel.MinT, r.lastStart); found {
-			return false
+			return false, false
 		}
 	}
 	p.DropBefore(sel.MinT)
 	if hasEnded := w.isClosed && last <= w.end; !hasEnded {
 		if !read(next, sel.MaxT) {
-			return false
+			return false, false
 		}
 		p.Append(span.T, span.V)
 	}
 	part := r.parts[l.part]
-	return part.rewrites.count.Load() == part.count
+	return part.rewrites.count.Load() == part.count, tookFiles
 }

@@ -209,7 +209,9 @@ func TestAKeptWindowGivesWhatAFullReadDoes(t *testing.T) {
 				w.compare(end, 1, true, everything("red", "odd", "1"))
 				w.compare(end, 1, true, everything("red"))
 			}
-			require.Greater(t, w.shortened, w.read/20)
+			if w.what.Range > 300_000 { // Most outlines of a shorter one list all its points.
+				require.Greater(t, w.shortened, w.read/5)
+			}
 		})
 	}
 }
