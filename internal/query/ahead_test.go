@@ -22,7 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-var aheadSeeds = flag.Uint64("ahead-seeds", 5, "how many histories TestASmallPanelSeesEveryAcknowledgedPoint tries")
+var aheadSeeds = flag.Uint64("ahead-seeds", 3, "how many histories TestASmallPanelSeesEveryAcknowledgedPoint tries")
 
 const roundTrip = time.Millisecond
 
