@@ -129,6 +129,18 @@ func (l *Listing) testEnds(ctx context.Context, pairs []uint32) error {
 	v := l.search.view
 	owned := func(d Doc) bool { return l.search.rankOf(v.owners[d]) > 0 }
 	var postings, ends []Doc
+	// The newest of all is known without reading the list, and nearly always settles it.
+	for some := range slices.Chunk(pairs, seriesPerLock) {
+		v.each(some, func(pair uint32) {
+			if !l.counter.has(pair) {
+				ends = append(ends, v.pairs[pair].last)
+			}
+		})
+		if err := l.test(ctx, ends); err != nil {
+			return err
+		}
+		ends = ends[:0]
+	}
 	read := 0
 	for i, pair := range pairs {
 		if !l.counter.has(pair) {
