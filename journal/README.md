@@ -51,6 +51,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if rules read rules?](rules-that-read-rules.md) | Wait for the recording group's progress | Holding the watermark; one partition for both |
 | [How to schedule 400,000 rules?](scheduling-rules.md) | A heap for each tenant, released evenly | Each second's windows at once (before 181d8ec) |
 | [What does a small rule cost?](cost-of-a-rule.md) | A group is one query, and windows keep time with the writes | Even spreading (before 09f37dc); reading without a probe |
+| [And a real mix of them?](rules-that-keep-their-windows.md) | The same few nodes, outlines of windows, and one side of an `and` | Invalidating by tenant; reading a window with a reset in full |
 | [And when a node fails, or 400,000 are loaded?](rules-after-a-failure.md) | One batch for early and missed windows; flows in the catalog | A query for each rule or window (before 215c2ab); parsing every group on every node |
 | [Which alerts can fire while series are awaited?](alerts-that-no-late-point-can-undo.md) | Those in breach on the complete series, if more series could not undo that | A list of shapes, judged on the points that have come |
 | [What is paged when points are missing through Tidemark's fault?](pages-that-read-a-hole.md) | Holding the page in the log, and reporting it | Taking the alert out of the result |
@@ -82,6 +83,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 |---|---|---|
 | [How does a read see every write?](leaderless-reads.md) | Ask a majority of replicas | Ask the leader (a668157) |
 | [What if a node stalls during a query?](hedging.md) | Ask another once it is silent | Always asking two (ad7a933) |
+| [Can a small panel take one round trip?](one-round-trip.md) | Scan with the probe, and check afterwards | Trusting any node against which nothing is known; fixed thresholds |
 | [Why were answers marked while a majority lived?](marked-with-a-majority.md) | A second node had stalled; wait for it, for four seconds at most | Giving up on any majority after 700 ms |
 | [Where does PromQL run?](push-down.md) | On the nodes that have the points | All in one engine (80efd05) |
 | [And joins, subqueries and native histograms?](joins.md) | Broadcast the small side; otherwise join on all the coordinator's cores | Everything on one core (before b7cc083); a shuffle |
