@@ -15,7 +15,7 @@ So [the promise](leaderless-reads.md) rests on what it always did, and a miss co
 | 480 a second on four cores | 4.1 / 18.6 | 3.8 / 17.8 | 3.0 / 10.6 | 2.8 / 9.6 | 3% |
 | The same, another seed | 2.7 / 10.6 | 2.5 / 10.2 | 2.8 / 10.3 | 2.5 / 8.6 | 2% |
 
-A service's panels gained 0.2 ms at most, and their p99 was worse in three of these six. The nodes' cores did not change, since there are as many calls. The gain is one round trip, which is the floor. **It has not been measured at full size,** where that is 10 to 40 ms.
+A service's panels gained 0.3 ms at most, and their p99 was a little worse in four of these six. The nodes' cores did not change, since there are as many calls. The gain is one round trip, which is the floor. **It has not been measured at full size,** where that is 10 to 40 ms.
 
 More replicas will be behind there. The probe may reach the other replicas later than the scan reached this one, and then counts commits that came after the query began. Commits come in bursts, eight a second, so we expect a query in three or four to miss.
 A budget stops reading ahead beyond that, and `tidemark_query_reads_ahead_total` tells. Probing only one other replica would save calls, but miss more. A position for each tenant would miss far less, but every way in which a log can change an answer would have to move it.
@@ -25,7 +25,7 @@ The first version failed two old tests, and they were right.
 - It read from any node against which nothing was known, so a node that had long been frozen cost the first query a hedge. A node must now have answered within the last second.
 - It waited 20 ms for a replica to apply its log, and then tried the next one blindly. It now waits 2 ms, and leaves the rest to the probe, which knows who is ready.
 
-A node or a zone that goes dark costs the queries of the next 10 ms one hedge, of 12 ms on fake time. It is then avoided until it answers. A large read used to wait up to 20 ms for a dark node's probe every time, and no longer does.
+A node or a zone that goes dark costs the queries of the next 10 ms one hedge, of under 15 ms on fake time. It is then avoided until it answers. A large read used to wait up to 20 ms for a dark node's probe every time, and no longer does.
 
 ## Slow beside the others
 

@@ -16,7 +16,7 @@ A rule's cost is the cores of six nodes, less those of the same nodes without ru
 
 The last row is the worst. Its base of 0.37 cores is borrowed from a run at another load, and its scans alone went from 0.78 to 0.49 and 0.43 ms. In the third row they went from 1.22 to 0.48, 0.41 and 0.39.
 
-**The first row misled us.** So soon after a fill, the heads still held about 150 points of each series, and decoding them was a fifth of all. A node that has run for five minutes has under 20 there, and reads the rest from chunk files.
+**The first row misled us.** So soon after a fill, the heads still held much of it, and copying and decoding them was a fifth of all. A node that has run for five minutes has under 20 there, and reads the rest from chunk files.
 By the first row, short windows were not worth keeping. By the second they are, just.
 
 ## Steady reads
@@ -24,7 +24,7 @@ By the first row, short windows were not worth keeping. By the second they are, 
 A group was treated like a panel: above 3 ms it was spread over all nodes, and each call paid every task's fixed cost. It now goes to the fewest nodes, unless it takes half a second.
 `fanout` plans the calls as if all were well, and then moves only the partitions of a node that is unfit. Planning among the fit alone would move the others' too, and they would lose their windows just when a node fails.
 
-At first a node was unfit if it had lately answered one probe late, or lost to one hedge. On a full cluster that is true of most nodes. It now takes [lasting slowness](one-round-trip.md#slow-beside-the-others).
+At first a node was unfit if it had lately answered one probe late, or lost to one hedge. By the counts of hedges at full size, that would be true of most nodes. It now takes [lasting slowness](one-round-trip.md#slow-beside-the-others).
 
 ## Kept windows
 
@@ -32,7 +32,7 @@ A rate depends on a window's first and last points, their number, and the points
 
 | Question | What won | What lost |
 |---|---|---|
-| What of resets? | The outline lists up to three | Reading such a window in full. One series in ten has a reset within six hours, and would cost more than the other nine |
+| What of resets? | The outline lists up to three | Reading such a window in full. One of the benchmark's series in ten has a reset within six hours, and would cost more than the other nine |
 | Whose are the outlines? | A group's, by range, so both sides of a ratio share them | A selector's, at 344 bytes for each series and rule |
 | What invalidates one? | An overlapping write of that series, at a time that some outline covers. Or a deletion, a change of blocks other than a seal, or a change of settings | Any overlap in the tenant's partition. A failed zone makes retries everywhere, and all windows would be read in full at the worst moment |
 | And a write in the middle of a read? | Look at the count of rewrites again afterwards | Nothing. The older end might get the new point while the count lacked it, which is the answer of no moment |

@@ -346,3 +346,17 @@ func TestNodesAreSlowOrSilentOnlyBesideTheOthers(t *testing.T) {
 		time.Sleep(2 * time.Second)
 	})
 }
+
+func TestALargeReadWaitsForADarkNodeOnlyOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const patience = 20 * time.Millisecond
+		p, replicas := start(t, 2, 3, 4)
+		replicas[2].delay.Store(int64(time.Minute))
+		for _, want := range []time.Duration{patience, 0, 0} {
+			began := time.Now()
+			probe(t, p).Patient(t.Context(), patience)
+			require.Equal(t, want, time.Since(began))
+			time.Sleep(700 * time.Millisecond)
+		}
+	})
+}
