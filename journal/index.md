@@ -112,6 +112,7 @@
 - [One host, or a site of many?](one-host-or-many.md)
 - [One pool for CI, filled by measured load](one-pool-for-ci.md)
 - [What is paged after a recovery?](one-report-after-a-recovery.md)
+- [Can a small panel take one round trip?](one-round-trip.md)
 - [Which of a pair's points does a query see?](one-whole-half.md)
 - [A series has one writer](one-writer.md)
 - [A recovery is a state with an end](open-recoveries.md)
