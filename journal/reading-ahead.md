@@ -37,6 +37,15 @@ Nothing depends on how many nodes are lost, so a zone's loss gains as much. Reco
 
 Our first version kept one list of quiet rules for each hold. With a loss each minute a hold never ends, so a rule that had once had a result never came back.
 
+## When a zone goes dark
+
+[At full size](a-zone-at-full-load.md) a dark zone made the intakes slow, and their hold for all tenants stopped the partitions' clocks. No window came due, so no early page came for 165 s. Three things have changed since. None has been measured at that size.
+
+- **An outlook's limit goes on while a crowd holds the clock** (`watermark/crowds.go`). Every gap from there on is awaited, as in rough time. So a series that lacks nothing may page.
+- **A node with the rules of 200 tenants or more reads ahead even if writes come late.** Only a rule whose newest window has a result gets an early pass. Those readings are *unsure*, and no window is committed from them.
+  The price: a breach that lies wholly in late points, and is over by then, pages when the hold ends and no sooner.
+- **Dashboards' checks for late series have a budget** of 20,000 series a second on each node. They had taken 11% of the cores, and joining the troubles of an outlook, which was quadratic, another 8%.
+
 ## The oracle
 
 The simulation notes each window that is read ahead while one of its tenant's points is still to come, and demands that it is read again. [That check is new](changed-tests/windows-that-are-read-ahead.md).

@@ -5,6 +5,7 @@ package heartbeat_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -205,6 +206,19 @@ func TestHoldsForCrowdsAreAsStrictAsTheirTenantsOwn(t *testing.T) {
 	}
 }
 
+// While a crowd holds the clock, a series with no gap may go on, and every gap from there on is awaited.
+func requireLimitGoesOn(t *testing.T, s *watermark.State, terms watermark.Terms) {
+	o := s.Outlook(terms)
+	require.Equal(t, s.Heard()-terms.Lateness, o.Limit)
+	if braked := s.Clock() - terms.Lateness; braked < o.Limit {
+		require.LessOrEqual(t, o.Unseen, braked)
+		require.False(t, o.IsOnTimeSince(o.Limit))
+		require.True(t, slices.ContainsFunc(o.Troubles, func(t watermark.Trouble) bool {
+			return t == watermark.Trouble{Span: t.Span} && t.From <= braked+1 && t.To >= o.Limit
+		}))
+	}
+}
+
 func tellCrowdStory(t *testing.T, random *rand.Rand) {
 	const phases, phase, calm, slow = 5, 25, 300, 4
 	c := newCluster(t, 3, 4, withRoles(2))
@@ -267,6 +281,9 @@ func tellCrowdStory(t *testing.T, random *rand.Rand) {
 			require.LessOrEqual(t, mark, want.mark(), "%s at %d s", team.ID, second)
 			require.GreaterOrEqual(t, mark, marks[i], "%s at %d s", team.ID, second)
 			marks[i] = mark
+			if i < 30 {
+				requireLimitGoesOn(t, c.partitions[team.Layout.First()].state, want.Terms)
+			}
 		}
 	}
 	for i, team := range tenants[:300] {

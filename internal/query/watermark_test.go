@@ -124,3 +124,18 @@ func TestAPanelThatFitsItsLimitsStillDoesWhileItsTenantIsHeld(t *testing.T) {
 		require.EqualValues(w, 3, sumOf(w.ask(`count_over_time(load{host="whole"}[30s])`)))
 	})
 }
+
+func TestNodesCheckOnlySoManySeriesASecond(t *testing.T) {
+	simulateHeld(t, func(*tenant.Settings) {}, func(w heldWorld) {
+		for i := range 1900 {
+			w.write(fmt.Sprint("wide", i), "a", w.limit)
+		}
+		checked := 0
+		for ; w.ask(`count({host="a"})`).Watermark == w.limit; checked++ {
+			require.Less(w, checked, 1000)
+		}
+		require.Greater(w, checked, 100)
+		time.Sleep(time.Second)
+		require.Equal(w, w.limit, w.ask(`count({host="a"})`).Watermark)
+	})
+}

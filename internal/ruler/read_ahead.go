@@ -9,8 +9,12 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
+// crowdOfTenants is about as many as a small node can give early passes to within seconds.
+const crowdOfTenants = 200
+
 // readAhead reports whether the early pass is left with nothing to evaluate. See rules.ReadAhead.
 func (s *step) readAhead(ctx context.Context, pass *rules.EarlyPass) (allQuiet bool) {
+	pass.Crowded = s.crowded
 	return pass.ReadAhead(ctx, aheadStore{s}, &s.work.early.ahead)
 }
 

@@ -158,7 +158,7 @@ func ReplicasOf(set *partition.Set) func() []Replica {
 
 type replica struct{ *partition.Replica }
 
-func (r replica) Clock() int64 { return r.Watermark().Clock() }
+func (r replica) Clock() int64 { return r.Watermark().Heard() }
 
 func (r replica) Outlook(t *tenant.Tenant) watermark.Outlook {
 	return r.Watermark().Outlook(watermark.TermsOf(t)).AwaitingRestored(t)

@@ -327,7 +327,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier, hasTurn: j.hasTurn,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(&s.cfg),
 	}
-	st.outages = l.outages
+	st.outages, st.crowded = l.outages, len(s.tenants) >= crowdOfTenants
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
 	}

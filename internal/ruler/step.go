@@ -90,6 +90,8 @@ type step struct {
 	// tier is that of the step's place. yieldsTo is set if the step has found work that needs a place in a later one.
 	tier, yieldsTo         tier
 	admitted, hasPassPlace bool
+	// crowded says that the node has the groups of a crowdOfTenants.
+	crowded bool
 	// hasTurn says that whatever the step finds to do counts as current.
 	hasTurn bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.

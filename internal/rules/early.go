@@ -66,6 +66,8 @@ type EarlyPass struct {
 	// InputsWritten, unless it is 0, is a later window than the group's last for which the rules that it reads have written all.
 	InputsWritten int64
 
+	// Crowded says that the node has too many tenants to give them all early passes in time.
+	Crowded bool
 	// quiet is what ReadAhead has found.
 	quiet map[*Rule]bool
 }

@@ -17,8 +17,11 @@ import (
 // good health. A rule whose results are all empty is *quiet*: it needs no early pass, and when the watermark has passed
 // those windows, it needs no query.
 //
-// Invariant: a rule is taken for quiet only by results that no late write can have changed. So reading ahead changes
-// no page, and only the cost. journal/reading-ahead.md has the alternatives.
+// A late write makes those results *unsure*, and early passes take over. But those have a small part of the node, so on
+// one that is crowded a rule stays quiet for as long as its newest window is empty.
+//
+// Invariant: no unsure result is handed to a window. So reading ahead changes no page, and only its cost and its time.
+// journal/reading-ahead.md has the alternatives.
 
 // maxWindowsAhead bounds one query. A longer hold is left to early passes, which keep a base.
 const maxWindowsAhead = 240
@@ -29,8 +32,9 @@ type ReadAhead struct {
 	rules map[*Rule]readSoFar
 	// next is the lane's next window as of the last call. All readings begin no later.
 	next int64
-	// limit and lateness are those of the outlook at the first reading.
-	limit, lateness int64
+	// limit and lateness are those of the outlook at the first reading that is sure. None is, up to the window unsure.
+	limit, lateness, unsure int64
+	crowded                 bool
 }
 
 // A readSoFar says whether a rule's results were empty in all windows up to the last.
@@ -39,9 +43,13 @@ type readSoFar struct {
 	isEmpty bool
 }
 
-// IsOutdated reports whether late writes may have changed what has been read.
+// IsOutdated reports whether an early pass is due, because late writes may have changed what has been read.
 func (a *ReadAhead) IsOutdated(o *watermark.Outlook) bool {
-	return len(a.rules) > 0 && (o.Lateness != a.lateness || !o.IsOnTimeSince(a.limit))
+	return len(a.rules) > 0 && !a.crowded && !a.isSure(o)
+}
+
+func (a *ReadAhead) isSure(o *watermark.Outlook) bool {
+	return o.Lateness == a.lateness && o.IsOnTimeSince(a.limit)
 }
 
 // moveTo drops the readings that no longer stand, or end before a lane's next window.
@@ -49,19 +57,25 @@ func (a *ReadAhead) moveTo(g *Group, next int64, o *watermark.Outlook) {
 	if a.group != g || next < a.next || (next-a.next)%g.Interval.Milliseconds() != 0 || a.IsOutdated(o) {
 		a.rules = nil
 	}
+	isSure := a.isSure(o)
 	for r, read := range a.rules {
 		if read.last < next {
 			delete(a.rules, r)
+		} else if !isSure {
+			a.unsure = max(a.unsure, read.last)
 		}
 	}
-	if a.next = next; len(a.rules) == 0 {
-		*a = ReadAhead{group: g, next: next, limit: o.Limit, lateness: o.Lateness}
+	if a.group, a.next = g, next; len(a.rules) == 0 {
+		a.rules, a.unsure = nil, 0
+	}
+	if len(a.rules) == 0 || !isSure {
+		a.limit, a.lateness = o.Limit, o.Lateness
 	}
 }
 
 // HandOver gives a new batch the quiet rules' results, from a lane's next window on.
 func (a *ReadAhead) HandOver(b *Batch, g *Group, graph *Graph, state *rulestate.Group, o *watermark.Outlook) {
-	if a.moveTo(g, state.Next, o); len(a.rules) == 0 {
+	if a.moveTo(g, state.Next, o); len(a.rules) == 0 || state.Next <= a.unsure {
 		return
 	}
 	interval := g.Interval.Milliseconds()
@@ -90,17 +104,18 @@ func (e *EarlyPass) mayBeQuiet(r *Rule) bool {
 func (e *EarlyPass) mayReadAhead() bool {
 	o := &e.Outlook
 	isAboutASender := func(w watermark.Wait) bool { return w.Reason != watermark.ReasonLostWithNodes }
-	if e.ForNotice || o.Refusal != "" || o.Date != watermark.DateStands || slices.ContainsFunc(o.Waits, isAboutASender) {
+	if e.ForNotice || o.Date != watermark.DateStands || slices.ContainsFunc(o.Waits, isAboutASender) {
 		return false
 	}
 	isPlain := e.Group.Pinned < o.Tenant && e.Group.Limit == 0 && e.EndedAt == 0 && !e.OnlyAlerts
-	return isPlain && o.Held() && o.IsOnTimeSince(o.Limit)
+	return isPlain && o.Held() && (e.Crowded || (o.Refusal == "" && o.IsOnTimeSince(o.Limit)))
 }
 
 // ReadAhead reads the windows that have come due since the last call, and has Run pass over the rules that are quiet.
 // It reports whether that leaves Run nothing to evaluate.
 func (e *EarlyPass) ReadAhead(ctx context.Context, store Store, a *ReadAhead) (allQuiet bool) {
 	interval, last := e.Group.Interval.Milliseconds(), e.lastBehind(e.Outlook.Limit)
+	a.crowded = e.Crowded
 	if a.moveTo(e.Group, e.State.Next, &e.Outlook); !e.mayReadAhead() || last < e.State.Next || last-e.State.Next > maxWindowsAhead*interval {
 		return false
 	}
@@ -117,7 +132,9 @@ func (e *EarlyPass) ReadAhead(ctx context.Context, store Store, a *ReadAhead) (a
 			e.quiet[r] = true
 		}
 	}
-	a.read(ctx, store, spans)
+	if a.read(ctx, store, spans); !a.isSure(&e.Outlook) {
+		a.unsure = last
+	}
 	for _, s := range spans {
 		e.quiet[s.rule] = a.rules[s.rule].isEmpty
 	}

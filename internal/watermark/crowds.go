@@ -15,6 +15,7 @@ import (
 //
 // Invariant: each keeps every watermark at least as far back, for at least as long, as the holds that it stands for.
 // Stopping the clock does that without a look at any tenant, since no trouble, rough span or doubt ends while the clock stands.
+// Only an outlook's Limit goes on meanwhile, for the series that lack nothing.
 
 // A brake keeps the clock from passing a time, until every intake has reported its holds up to another.
 type brake struct {
@@ -65,6 +66,16 @@ func (s *State) brakedClock(heard int64) int64 {
 		next = min(next, b.clock)
 	}
 	return max(next, s.Clock())
+}
+
+// addCrowds lets an outlook's Limit go on while a crowd holds the clock. Any sender may be in trouble from there on, as in
+// rough time. So a series that lacks no point is complete, and its alerts need not wait.
+func (s *State) addCrowds(o Outlook) Outlook {
+	if lag := s.Heard() - s.Clock(); lag > 0 {
+		o.Troubles = mergeTroubles(o.Troubles, []Trouble{{Span: Span{From: o.Limit + 1, To: s.Heard() + loadBalancerDelay}}})
+		o.Limit += lag
+	}
+	return o
 }
 
 // explainCrowds names the brake and the intake that keep the clock furthest back.

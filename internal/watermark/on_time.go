@@ -67,7 +67,8 @@ func (s *State) onTimeSince(terms Terms) int64 {
 	if s.late.knownSince == 0 || terms.Lateness < leastWatchedLateness || (t != nil && t.Lateness > terms.Lateness) {
 		return 0
 	}
-	if slices.ContainsFunc(s.troubles[terms.Tenant], func(t *trouble) bool { return t.kind == InFlight || t.kind == Refused }) {
+	mayBeUnanswered := func(t *trouble) bool { return t.kind == InFlight || t.kind == Refused }
+	if s.Heard() > s.Clock() || slices.ContainsFunc(s.troubles[terms.Tenant], mayBeUnanswered) { // A crowd's may be unreported.
 		return 0
 	}
 	for r := range s.roughHolding(terms) {

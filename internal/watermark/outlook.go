@@ -50,7 +50,7 @@ type Outlook struct {
 	// Unseen is the watermark of the series that are not known to be running: those that have never
 	// been seen, have ended, or were silent before any trouble began.
 	Unseen int64
-	// Limit is the partition's clock less the tenant's lateness. No watermark is later.
+	// Limit is the time up to which the intakes have been heard, less the tenant's lateness. No watermark is later.
 	Limit int64
 	// Lateness and Horizon are the tenant's.
 	Lateness, Horizon int64
@@ -164,7 +164,7 @@ func withRefusals(known, more []Refusal) []Refusal {
 // mergeTroubles changes nothing in place. Most often all of a tenant's partitions know of the same one trouble.
 func mergeTroubles(known, more []Trouble) []Trouble {
 	switch {
-	case len(known) <= 1 && (len(more) == 0 || slices.Equal(known, more)):
+	case len(more) == 0 || slices.Equal(known, more):
 		return slices.Clip(known)
 	case len(known) == 0 && len(more) == 1:
 		return slices.Clip(more)
@@ -176,14 +176,13 @@ func mergeTroubles(known, more []Trouble) []Trouble {
 func union(troubles []Trouble) []Trouble {
 	slices.SortStableFunc(troubles, func(a, b Trouble) int { return cmp.Compare(a.From, b.From) })
 	joined := troubles[:0]
+	// latest has the place of the last of each kind, which is the only one that a later trouble can touch.
+	latest := map[Trouble]int{}
 	for _, t := range troubles {
-		i := slices.IndexFunc(joined, func(earlier Trouble) bool {
-			touches := t.From-1 <= earlier.To
-			earlier.Span, earlier.Strays.WrittenBy = t.Span, t.Strays.WrittenBy
-			return touches && earlier == t
-		})
-		if i < 0 {
-			joined = append(joined, t)
+		kind := t
+		kind.Span, kind.Strays.WrittenBy = Span{}, 0
+		if i, known := latest[kind]; !known || joined[i].To < t.From-1 {
+			latest[kind], joined = len(joined), append(joined, t)
 		} else {
 			joined[i].To = max(joined[i].To, t.To)
 			joined[i].Strays.WrittenBy = max(joined[i].Strays.WrittenBy, t.Strays.WrittenBy)
@@ -202,15 +201,20 @@ func (s *State) Outlook(t Terms) Outlook {
 		return Outlook{}
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
-	for _, trouble := range s.troubles[t.Tenant] {
-		own := trouble.outlook(t, limit, s.lasts())
-		own.Troubles[0].Own = s.isOutage(trouble, t)
-		o = o.Merge(own)
+	if troubles := s.troubles[t.Tenant]; len(troubles) > 0 {
+		awaited := make([]Trouble, len(troubles))
+		for i, trouble := range troubles {
+			own := trouble.outlook(t, limit, s.lasts())
+			awaited[i], own.Troubles = own.Troubles[0], nil
+			awaited[i].Own = s.isOutage(trouble, t)
+			o = o.Merge(own)
+		}
+		o.Troubles = union(awaited)
 	}
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
-	o = s.addTrial(s.addDoubts(s.addRough(o, t), t), t)
+	o = s.addCrowds(s.addTrial(s.addDoubts(s.addRough(o, t), t), t))
 	o.ReleasedAt = s.releases[t.Tenant]
 	o.OnTimeSince = s.onTimeSince(t)
 	return o

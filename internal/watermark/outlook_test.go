@@ -248,3 +248,36 @@ func TestAMissingPointIsSeenHoweverUnevenTheSteps(t *testing.T) {
 		require.True(t, spread > 2 || whole == series)
 	}
 }
+
+func TestTheUnionOfTroublesCoversWhatTheyDoAndIsTheShortest(t *testing.T) {
+	type moment struct {
+		at  int64
+		own bool
+	}
+	covered := func(troubles []Trouble) map[moment]bool {
+		moments := map[moment]bool{}
+		for _, t := range troubles {
+			for at := t.From; at <= t.To; at++ {
+				moments[moment{at, t.Own}] = true
+			}
+		}
+		return moments
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		troubles := make([]Trouble, random.IntN(12))
+		for i := range troubles {
+			from := random.Int64N(60)
+			troubles[i] = Trouble{Span: Span{from, from + random.Int64N(8)}, Own: random.IntN(2) == 0}
+		}
+		want, joined := covered(troubles), union(troubles)
+		require.Equal(t, want, covered(joined))
+		starts := 0
+		for m := range want {
+			if !want[moment{m.at - 1, m.own}] {
+				starts++
+			}
+		}
+		require.Len(t, joined, starts)
+	}
+}

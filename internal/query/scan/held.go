@@ -27,6 +27,9 @@ const (
 	maxCheckedSeries = 2000
 	// heldBy is how far beyond its lateness a watermark must be behind for the tenant to be looked into.
 	heldBy = 4 * time.Second
+	// A node checks so many series a second, with a burst of so many, and each request counts for some more. The loss of
+	// a zone holds all tenants, and to check every panel then took a fifth of the cores that were left.
+	checkedPerSecond, checkedAtOnce, checkedPerRequest = 20_000, 200_000, 50
 )
 
 // Check says when a node checks the selected series by its own replicas' outlook.
@@ -48,7 +51,7 @@ type Hold struct {
 	Refusal string
 	// Waiting says that selected series stopped in a trouble, or were refused.
 	Waiting bool
-	// Overdue says that the series were too many to check, and that the tenant has been held for over its horizon.
+	// Overdue says that the series were too many to check, for the request or the node, and that the tenant has been held for over its horizon.
 	Overdue bool
 }
 
@@ -91,13 +94,19 @@ var errUnchecked = errors.New("the series could not be checked")
 func (s *Server) executeChecked(
 	ctx context.Context, q Request, o *watermark.Outlook, partitions []model.Partition, lease *budget.Lease, reply *Reply,
 ) ([]pieces, error) {
+	unchecked, now := Hold{Refusal: o.Refusal, Overdue: o.Tenant < o.Limit-o.Horizon}, s.cfg.Clock.Now()
+	if s.checks.TokensAt(now) <= 0 {
+		reply.Hold = unchecked
+		return nil, errUnchecked
+	}
 	q.Outlook, q.MaxSeries = o, min(maxCheckedSeries, cmp.Or(q.MaxSeries, maxCheckedSeries))
 	results, err := s.execute(ctx, &q, partitions, lease, reply)
+	s.checks.ReserveN(now, checkedPerRequest+int(min(reply.Work.Series, maxCheckedSeries)))
 	if errors.Is(err, kernel.ErrNeedsEngine) {
 		return nil, err
 	}
 	if err != nil {
-		reply.Hold = Hold{Refusal: o.Refusal, Overdue: o.Tenant < o.Limit-o.Horizon}
+		reply.Hold = unchecked
 		return nil, errUnchecked
 	}
 	lagging, err := AppendLagging(nil, slices.Concat(results[len(q.Tasks)]...))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -71,11 +72,12 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	reserve *Reserve
+	checks  *rate.Limiter
 }
 
 // NewServer returns a Server.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, reserve: NewReserve(cfg.Scheduler, cfg.Memory)}
+	return &Server{cfg: cfg, reserve: NewReserve(cfg.Scheduler, cfg.Memory), checks: rate.NewLimiter(checkedPerSecond, checkedAtOnce)}
 }
 
 var errReplaced = errors.New("a replica was removed while it was being read")

@@ -100,7 +100,7 @@ func (w *world) newTenant(id string, settings tenant.Settings) *team {
 	created := tenant.New(id, settings, seed, partitions)
 	w.amend(func(v *view) { v.tenants[id] = created })
 	t := &team{w: w, id: id, seed: seed, widest: created, queried: map[string]bool{}, services: map[string][]*agent{}}
-	t.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	t.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser(), EnableNegativeOffset: true})
 	t.hosts, t.peaks = t.newGroup(hostRules), t.newGroup(peakRules)
 	return t
 }
