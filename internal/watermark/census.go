@@ -56,13 +56,17 @@ func (s *State) Silences(silences []Silence) []Silence {
 	return silences
 }
 
-// hostsSince leaves a tenant's channels the time to connect again.
+// hostsSince waits until a node is at the source's address. A wiped one leaves the cluster, and may
+// yet be replaced. It also leaves a tenant's channels the time to connect again.
 func (s *State) hostsSince(c *source) int64 {
 	isAnotherNode := func(other *source) bool { return other != c && other.isNode() }
 	if s.version < versionLastHosts || !c.isNode() || !slices.ContainsFunc(c.team.sources, isAnotherNode) {
 		return 0
 	}
-	if len(c.team.channels) > 0 && s.now < s.hindered.at+longestRedial {
+	serves := func(in Intake) bool { // The last wait counts from a recent failure, which must not be before the node came.
+		return !in.Away && in.address() == c.home && (s.isHindered(c.team, in.Joined) || !s.isHindered(c.team, 0))
+	}
+	if !slices.ContainsFunc(s.intakes, serves) || (len(c.team.channels) > 0 && s.now < s.hindered.at+longestRedial) {
 		return 0
 	}
 	return c.runningSince()

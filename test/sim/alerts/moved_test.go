@@ -92,3 +92,26 @@ func TestAHostThatDiesWhileItsOnlyNodeIsAwayPagesOnceThatIsBack(t *testing.T) {
 		})
 	})
 }
+
+func TestALiveHostIsAwaitedWhileItsOnlyNodeIsWipedAndNotYetBack(t *testing.T) {
+	eachOf(t, map[string]time.Duration{"briefly": 45 * sec, "for long": 5 * time.Minute}, playWipeOfOneHostsNode)
+}
+
+func playWipeOfOneHostsNode(t *testing.T, away time.Duration) {
+	playOutage(t, 5, 1, unwatched, true, likePrometheus, func(w *world) {
+		for _, a := range w.teams[0].agents {
+			a.home = w.nodes[2]
+		}
+		w.teams[0].agents[0].home = w.nodes[0]
+		w.Pass(4 * time.Minute)
+		wiped := w.nodes[0].life
+		wiped.kill(true)
+		wiped.format()
+		for _, g := range w.logs {
+			g.announce()
+		}
+		w.After(away, wiped.start)
+		w.Pass(away + 3*time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
