@@ -345,6 +345,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U701: a cut site whose series share one instance pages falsely **(open)**](u701-a-cut-site-with-one-instance-pages.md)
 - [V100: a backlog whose oldest points came last paged falsely, and lost a page](v100-a-backlog-whose-oldest-points-come-last.md)
 - [V101: a host that died while its node was away did not page](v101-a-host-that-died-while-its-node-was-away.md)
+- [V102: tenants that flood a slow intake hold all others **(open)**](v102-two-flooding-tenants-hold-all-others.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
