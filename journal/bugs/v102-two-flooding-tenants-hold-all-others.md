@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-While two tenants or more send more than the cluster can take, and its answers take over 200 ms, every tenant's watermark falls behind with theirs. Recording rules and aggregates wait. Alerts whose own series are whole still page. Give such tenants a `max_points_per_second`.
+While two tenants or more send more than the cluster can take, and its answers take over 200 ms, every tenant's watermark falls behind with theirs. Recording rules and aggregates wait. Alerts whose own series are whole still page. Give such tenants a `max_points_per_second`. No test shows it yet.
 
 ## How it shows
 
