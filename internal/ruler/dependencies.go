@@ -11,6 +11,12 @@ import (
 
 // A window waits as a whole for the main lanes of the groups that feed it, which are behind only briefly. A side lane
 // may be behind for days, so only the rules that read it wait for that.
+//
+// Groups that may read each other take turns, and hundreds of those would never catch up. Mostly only their alerts read
+// the others. So where a queue has formed, those stay behind in a side lane, and the recorders go on without a turn.
+
+// leastQueue is how many groups of its cycle a window must wait for before its recorders go on alone.
+const leastQueue = 3
 
 // awaitDependencies fails while the main lane of a group that feeds this one is behind.
 func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) error {
@@ -26,10 +32,31 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) er
 			s.stalled = s.stalled || p.Leader.Stalled
 		}
 	}
-	if sources := s.awaited(window); len(sources) > 0 {
+	sources := s.awaited(window)
+	if len(sources) > 0 && !s.mayRecordOutOfTurn(state, sources) {
 		return waitForGroup(sources[0])
 	}
 	return nil
+}
+
+// mayRecordOutOfTurn reports whether a main lane has only a queue of its own cycle before it, and a recorder that reads none of that.
+func (s *step) mayRecordOutOfTurn(state *rulestate.Group, awaited []*catalog.RuleGroup) bool {
+	graph := s.tenantGroups.graph()
+	isOutside := func(source *catalog.RuleGroup) bool { return !graph.InSameCycle(s.id, source.Created) }
+	if !state.IsMain() || len(awaited) < leastQueue || slices.ContainsFunc(awaited, isOutside) {
+		return false
+	}
+	return slices.ContainsFunc(s.work.group.Rules, func(r *rules.Rule) bool {
+		return r.Recording && r.In(state.Members) && !slices.ContainsFunc(awaited, func(source *catalog.RuleGroup) bool {
+			return s.allOutputsOf(source.Created).ReadBy(r)
+		})
+	})
+}
+
+func (s *step) allOutputsOf(id uint64) rules.Outputs {
+	e := s.tenantGroups.entries[id]
+	e.outputsKnown.Do(func() { e.outputs = s.tenantGroups.graph().OutputsOf(id, []rulestate.Members{{}}) })
+	return e.outputs
 }
 
 func waitForGroup(source *catalog.RuleGroup) *Wait {
@@ -65,12 +92,16 @@ func (s *step) notKnownReady(state *rulestate.Group, window int64) (sources []*c
 	return sources
 }
 
-// lags returns what the side lanes of the dependencies, and the group's own other lanes, have yet to write for a
+// lags returns what the dependencies, and the group's own other lanes, have yet to write for a
 // window.
 func (s *step) lags(state *rulestate.Group, window int64) (lags []rules.Lag) {
 	graph := s.tenantGroups.graph()
 	for _, f := range graph.Dependencies(s.id) {
-		if lag, ok := s.lagOf(s.tenantGroups.entries[f.ID], state, window); ok {
+		e := s.tenantGroups.entries[f.ID]
+		if _, next := e.progress(); s.waitsFor(window, f.ID, next) {
+			// Only a main lane gets here, and that never shows its cause.
+			lags = append(lags, rules.Lag{Outputs: s.allOutputsOf(f.ID), Cause: rules.ErrOtherLane})
+		} else if lag, ok := s.lagOf(e, state, window); ok {
 			lags = append(lags, lag)
 		}
 	}

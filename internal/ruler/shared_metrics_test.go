@@ -41,10 +41,14 @@ func TestGroupsThatShareOnlyAMetricsNameDoNotTakeTurns(t *testing.T) {
 }
 
 func TestManyGroupsThatMayReadEachOtherKeepUp(t *testing.T) {
+	checkSLOsPageOnTime(t, `{record: ratio, expr: 'sum by (slo) (errors{job="%[1]d"})'}`)
+}
+
+func TestManyGroupsWhoseRecordersMayReadEachOtherKeepUp(t *testing.T) {
 	if knownbug.Open(t, "T377", "groups that have paged on time") {
 		return
 	}
-	checkSLOsPageOnTime(t, `{record: ratio, expr: 'sum by (slo) (errors{job="%[1]d"})'}`)
+	checkSLOsPageOnTime(t, `{record: ratio, expr: 'sum by (slo) (errors{job="%[1]d"}) or ratio < 0'}`)
 }
 
 func TestAReaderOfASharedMetricWaitsOnlyForTheGroupsThatMayWriteItsSeries(t *testing.T) {
@@ -73,4 +77,31 @@ func TestAReaderOfASharedMetricWaitsOnlyForTheGroupsThatMayWriteItsSeries(t *tes
 			assert.NotContains(t, pages, "Gap", expr)
 		})
 	}
+}
+
+// Each group reads what all have recorded. Half of them stand still for a while, and the others' recorders go on.
+func TestGroupsThatRecordOutOfTurnStillReadInTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const groups = 12
+		w := newWorld(t, "http://a")
+		w.tenant.Settings.ConfirmSeconds = new(0.0) // It would make up for the records that are missing.
+		for slo := range groups {
+			w.send(fmt.Sprintf(`errors{job="%d",slo="%[1]d"} 0-300=0`, slo))
+			w.load(fmt.Sprintf(`{name: g%d, interval: 5s, rules: [{record: ratio, expr: 'sum by (slo) (errors{job="%[1]d"})'},
+				{alert: Stale, expr: 'time() - timestamp(ratio) > 5'}]}`, slo), slo%partitions)
+		}
+		pages := w.runTo(40)
+		w.elect(0, 9, false)
+		pages += w.runTo(100)
+		for _, g := range w.nodes[0].replicas[1].state.Groups() {
+			assert.Equal(t, g.IsMain(), g.Next > w.epoch+80_000, "only the alerts wait")
+		}
+		w.elect(0, 0, false)
+		assert.Empty(t, pages+w.runTo(120))
+		for p := range partitions {
+			for _, g := range w.nodes[0].replicas[p].state.Groups() {
+				assert.Greater(t, g.Next, w.epoch+100_000, "it has not caught up")
+			}
+		}
+	})
 }

@@ -37,6 +37,9 @@ type groupEntry struct {
 	tenuresKnown sync.Once
 	tenures      []rules.Tenure
 
+	outputsKnown sync.Once
+	outputs      rules.Outputs
+
 	sharesKnown sync.Once
 	shares      *rules.Shares
 

@@ -274,7 +274,7 @@ func (b *Beginnings) findsNothing(ctx context.Context, store Querier, text strin
 
 // awaitsBeginning reports whether a group's rules are passed over for the sake of another's.
 func (g *Graph) awaitsBeginning(reader, recorder uint64) bool {
-	return g.flows[recorder].Interval <= lookback && !g.inSameCycle(reader, recorder)
+	return g.flows[recorder].Interval <= lookback && !g.InSameCycle(reader, recorder)
 }
 
 // InputsBegin returns, for each group, a time by which all that it reads has begun to be recorded. From then on it needs

@@ -281,7 +281,7 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 		return false
 	}
 	id := e.State.GroupID()
-	inCycle := func(f Dependency) bool { return e.Graph.inSameCycle(id, f.ID) }
+	inCycle := func(f Dependency) bool { return e.Graph.InSameCycle(id, f.ID) }
 	return !slices.ContainsFunc(e.Graph.Dependencies(id), inCycle)
 }
 

@@ -200,8 +200,8 @@ func mayAdmit(allowance *regex.Allowance, matchers []regex.Matcher, label, value
 	return true
 }
 
-// inSameCycle reports whether the output of each of two groups reaches the other, directly or not.
-func (g *Graph) inSameCycle(a, b uint64) bool {
+// InSameCycle reports whether the output of each of two groups reaches the other, directly or not.
+func (g *Graph) InSameCycle(a, b uint64) bool {
 	g.circlesMu.Lock()
 	defer g.circlesMu.Unlock()
 	return g.cycles.of(g, a) == g.cycles.of(g, b)
@@ -264,7 +264,7 @@ func (g *Graph) Waits(reader uint64, window, horizon int64, dependency uint64, n
 	case next < window, next == window && dependency < reader:
 		return true
 	default:
-		return !g.inSameCycle(reader, dependency)
+		return !g.InSameCycle(reader, dependency)
 	}
 }
 

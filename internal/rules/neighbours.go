@@ -47,9 +47,9 @@ func (g *Group) CheckReadsAhead(neighbours []Neighbour) error {
 	}
 	graph := NewGraph(flows)
 	circle, names := []*Group{g}, []string{"this group"}
-	graph.inSameCycle(own, own) // This visits all that the group reads, and nothing else can be in its circle.
+	graph.InSameCycle(own, own) // This visits all that the group reads, and nothing else can be in its circle.
 	for i, n := range neighbours {
-		if graph.cycles.visits[uint64(i)] == nil || !graph.inSameCycle(own, uint64(i)) {
+		if graph.cycles.visits[uint64(i)] == nil || !graph.InSameCycle(own, uint64(i)) {
 			continue
 		}
 		if other := n.Parse(); other != nil {

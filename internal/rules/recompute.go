@@ -158,7 +158,7 @@ func (m *recomputation) seriesOf(ctx context.Context, v *parser.VectorSelector, 
 			lag = 1 // The reader sees the window before, unless it is tried again after the recorder has written.
 		}
 		written := m.written
-		if lag != 0 || (g.id != in.group && m.Dependences.Graph.inSameCycle(g.id, in.group)) {
+		if lag != 0 || (g.id != in.group && m.Dependences.Graph.InSameCycle(g.id, in.group)) {
 			written = min(written, in.last-1)
 		}
 		found, err := m.recorded(ctx, g, reading{group: g.id, first: g.lastWindow(in.first - lag), last: g.lastWindow(in.last), offset: in.offset}, written)

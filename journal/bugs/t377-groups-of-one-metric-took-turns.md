@@ -6,7 +6,7 @@ Area: Rules and the pager
 
 ## Known issue
 
-Groups that may all read each other's output run one at a time, only a few a second. Hundreds of them fall behind, and thousands load the nodes. That takes a shared metric whose rules and readers no fixed label tells apart, or `ALERTS` read without an `alertname`. Give each recording rule its own `labels`, and select those with `=`.
+Groups whose recording rules may all read each other's output run one at a time, only a few a second. So do groups whose alerts read `ALERTS` without an `alertname`, and those that read a shared metric before they record it. Hundreds of them fall behind. Over a thousand groups that may read each other also load very slowly. Give each recording rule its own `labels`, and select those with `=`.
 
 ## How it showed
 
@@ -25,14 +25,18 @@ A group does not depend on a recorder whose fixed labels its selectors rule out.
 The catalog's summary of a group has no such labels. Rather than change that format, which would help only groups that are sent again, a node parses the groups of shared metrics once.
 The fix takes effect with cluster version 10. Two groups could wait for each other if one's node saw a cycle and the other's did not.
 
+Where no fixed label tells them apart, it is mostly only the alerts that read the others. So once three groups of its cycle are before it, a window leaves those in a side lane, and its recorders go on without a turn. The alerts then wait only for those, all at once. That takes a second commit for each window, and no new format.
+On one real node with 300 such groups every 30 s, the median group was 86 s behind after 100 s without this, at 0.30 cores. With it none was 3 s behind, at 0.13. That is one run each.
+We ruled out waking each group for its turn: with a write and a commit in each, that still passes only some ten groups a second.
+
 ## What is left
 
-A real cycle needs a group to be woken when its turn comes, across nodes, in place of polling. We have not built that.
+A real cycle of recorders, or of alerts, still takes turns by polling. And each post of a group works the whole cycle out again: 1,500 such groups were not loaded after nine minutes, with or without the side lanes.
 
 ## The tests
 
 `TestGroupsThatShareOnlyAMetricsNameDoNotTakeTurns` in `internal/ruler` fails without the fix. `TestAReaderOfASharedMetricWaitsOnlyForTheGroupsThatMayWriteItsSeries` also guards against false pages, with expressions whose labels only seem fixed.
-`TestManyGroupsThatMayReadEachOtherKeepUp` shows what is open.
+`TestManyGroupsThatMayReadEachOtherKeepUp` and `TestGroupsThatRecordOutOfTurnStillReadInTurn` are for the side lanes, and `TestManyGroupsWhoseRecordersMayReadEachOtherKeepUp` shows what is open.
 
 ## What it cost
 
