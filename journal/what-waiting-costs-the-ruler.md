@@ -22,19 +22,19 @@ Date: 2027-01-10. Status: current.
 
 ## A minute without the load balancer
 
-Four nodes of one core had 10,000 tenants and 133,000 rules, which is a third of the twelve that [stayed late](overloads-that-end.md#results). The machine was busy with other work, and each build ran once, so the difference means nothing.
+Four nodes of one core had 10,000 tenants and 133,000 rules, which is a third of the twelve that [stayed late](overloads-that-end.md#results). The machine was busy with other work, and each build ran once, so small differences mean nothing.
 
     tidemark-lab bench --scale 0.6 --tenants 10000 --rules 133000 --qps 40 --nodes 4 --partitions 172 --probes --fill 2m --range 2m \
         --interval 14999ms --mix host=600,service=295,tenant=100 --serve-arg=--memory=4GiB --write-requests 6000 --cpus 0/1/2/3 --scenario balancer-down
 
-| Seconds after the outage | Before the bounds | With them |
-|---|---|---|
-| Senders have caught up | About 70 | About 50 |
-| Most tenants' holds end | Not watched | 116 |
-| Most groups have caught up | Not watched | 156 |
-| Windows are on time, by the benchmark | 154 | 158 |
+| Seconds after the outage | Before the bounds | With them | With the later work on heartbeats and held windows too |
+|---|---|---|---|
+| Senders have caught up | About 70 | About 50 | About 30 |
+| Most tenants' holds end | Not watched | 116 | 95 |
+| Most groups have caught up | Not watched | 156 | 127 |
+| Windows are on time, by the benchmark | 154 | 158 | 126 |
 
-So the aim of a minute after the senders was missed. The ruler takes 40 s of that, at five to eight times its usual rate, which is one turn for each group and the wait for a full node's processors. The rest is the wait for the backlog's hold to end.
+So the aim of a minute after the senders was missed. The ruler takes 30 to 40 s of that, at five to eight times its usual rate, which is one turn for each group and the wait for a full node's processors. The rest is the wait for the backlog's hold to end.
 We first blamed early passes that wait for their share and keep their groups from going on. A dump of the goroutines had 4 of those beside 465 windows that waited for admission, so we built nothing for it.
 Groups that are behind already read up to 20 windows at once. Putting the current window first is not safe, since `for` needs the earlier ones.
 
