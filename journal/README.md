@@ -165,6 +165,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Less work for each write](write-path.md): keeping a target's series together, and why there is no cache of requests and no HTTP/2.
 - [Harborlight on 96 cores](harborlight.md): how two thirds of it did, and what stops the rest.
 - [The first attempt at that](harborlight-at-half.md), which held half.
+- [A lane for plain writes](the-lane.md): a second front door, and one intake that pauses without a stack. [Connections that wait](resting-connections.md) keep no goroutine.
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 
 ## Running it

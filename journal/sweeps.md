@@ -3,6 +3,8 @@
 **Problem.** A point cost 5.9 µs with three copies, in requests of 60, and nearly half of that was paid for each request. No function stood out.
 Each request woke a thread or several, ran on cold caches, and then only waited for the next flush. Its answer woke threads again.
 
+The coroutines have since given way to [the lane](the-lane.md).
+
 ## Options
 
 | | For | Against |
