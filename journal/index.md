@@ -152,6 +152,7 @@
 - [A point that comes twice is dropped when it is read](repeated-points.md)
 - [How does a team learn what paged, or would have?](replay-and-history.md)
 - [Replicas in a few sets of nodes](replica-sets.md)
+- [Connections that wait](resting-connections.md)
 - [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md)
 - [Restores and later edits](restores-and-edits.md)
 - [What a tenant's rules may cost](rule-limits.md)
@@ -194,6 +195,7 @@
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
 - [What becomes of the gaps that version 8 left in recorded series?](the-gaps-of-version-8.md)
+- [A lane for plain writes](the-lane.md)
 - [Where the last hour lives](the-last-hour.md)
 - [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md)
 - [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md)
