@@ -39,6 +39,7 @@ func (s *step) noteOverLimit(after *rulestate.Group) {
 	if !ok {
 		return
 	}
+	s.noteSummaries(s.source, after)
 	recent, now := &s.excesses, s.cfg.Clock.Mono()
 	recent.mu.Lock()
 	defer recent.mu.Unlock()

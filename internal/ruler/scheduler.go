@@ -61,6 +61,7 @@ type Scheduler struct {
 	hasRoom        chan struct{} // signalled when one of unadmitted falls below its bound
 	time           clusterTime
 	nodeQuota      nodeQuota
+	summaries      summaries
 	leaderStatuses sync.Map // lane ID → *leaderStatus
 	excesses       recentExcesses
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
@@ -92,8 +93,8 @@ func NewScheduler(cfg Config) *Scheduler {
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
-	s.tasks.Go(func() { s.watchGroups(ctx, setAsideAlert, setAsideAlertOf) })
-	s.tasks.Go(func() { s.watchGroups(ctx, overLimitAlert, s.overLimitAlertOf) })
+	s.tasks.Go(func() { s.watchGroups(ctx, setAsideAlert, setAsideAlertsOf) })
+	s.tasks.Go(func() { s.watchGroups(ctx, overLimitAlert, s.overLimitAlertsOf) })
 	s.tasks.Go(func() { s.sendNotices(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)

@@ -116,8 +116,8 @@ func (s *step) noteTooCostly(text string, cause error, certain bool) error {
 	return costly.err
 }
 
-// watchGroups raises the notice of the given name for each group for which alertOf returns one, until ctx ends.
-func (s *Scheduler) watchGroups(ctx context.Context, name string, alertOf func(*catalog.RuleGroup, *rulestate.Group) (notify.Alert, bool)) {
+// watchGroups raises the notices of one kind that alertsOf returns for each group, until ctx ends.
+func (s *Scheduler) watchGroups(ctx context.Context, name string, alertsOf func(*catalog.RuleGroup, *rulestate.Group) []notify.Alert) {
 	var held map[model.Partition]Replica
 	announcer := announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
 		if r := held[n.Partition]; r != nil {
@@ -136,7 +136,7 @@ func (s *Scheduler) watchGroups(ctx context.Context, name string, alertOf func(*
 				if state == nil {
 					continue
 				}
-				if alert, ok := alertOf(source, state); ok {
+				for _, alert := range alertsOf(source, state) {
 					alert.StartsAt = now
 					notices = append(notices, announce.Notice{Tenant: source.Tenant, Partition: owner, Alert: alert})
 				}
@@ -146,14 +146,14 @@ func (s *Scheduler) watchGroups(ctx context.Context, name string, alertOf func(*
 	}
 }
 
-func setAsideAlertOf(source *catalog.RuleGroup, state *rulestate.Group) (_ notify.Alert, ok bool) {
+func setAsideAlertsOf(source *catalog.RuleGroup, state *rulestate.Group) []notify.Alert {
 	for _, r := range state.Rules {
 		if cause, ok := strings.CutPrefix(r.Error, setAsidePrefix); ok && !r.Retired {
 			summary := fmt.Sprintf("A rule of %s/%s is too costly or has met a bug, and is not being evaluated. /api/v1/rules shows which.", source.Namespace, source.Name)
-			return groupNotice(setAsideAlert, source, summary, cause), true
+			return []notify.Alert{groupNotice(setAsideAlert, source, summary, cause)}
 		}
 	}
-	return notify.Alert{}, false
+	return nil
 }
 
 func groupNotice(name string, source *catalog.RuleGroup, summary, cause string) notify.Alert {

@@ -62,6 +62,7 @@ type work struct {
 	// recoveredAt is the latest recovery that the lane's answers have told of.
 	recoveredAt int64
 	awaiting    awaiting
+	unstarted   rules.Unstarted
 	dependences *rules.Dependences
 	// samplingsDue is the window in which to call noteSamplings for all rules.
 	samplingsDue int64
@@ -269,6 +270,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.Inputs = rules.Inputs{
 		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
 		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
+		Unstarted: &s.work.unstarted,
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))

@@ -85,9 +85,9 @@ func (r *Rule) valueLabel() string {
 type reserver func(bytes int) int
 
 // fitAlerts takes breaches, which are the alerts that a rule's expression has just returned. It removes the new ones
-// for which max_alert_state_bytes leaves no room, and returns their number.
+// for which max_alert_state_bytes leaves no room, and returns them.
 // An alert that exists is never ended for lack of room, though it may keep its old annotations.
-func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reserve reserver) (leftOut int) {
+func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reserve reserver) (leftOut []rulestate.Alert) {
 	growth := func(key string) int {
 		if _, paged := before.Early[key]; paged {
 			// The alert paged ahead of its tenant's watermark (see early.go), and the room was reserved then.
@@ -103,11 +103,11 @@ func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reser
 		wanted += growth(key)
 	}
 	if wanted == 0 {
-		return 0
+		return nil
 	}
 	room := reserve(wanted)
 	if room == wanted {
-		return 0
+		return nil
 	}
 	for _, key := range slices.Sorted(maps.Keys(breaches)) {
 		old, known := before.Alerts[key]
@@ -119,8 +119,8 @@ func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reser
 			a.Annotations = old.Annotations
 			breaches[key] = a
 		default:
+			leftOut = append(leftOut, breaches[key])
 			delete(breaches, key)
-			leftOut++
 		}
 	}
 	return leftOut
@@ -148,14 +148,18 @@ func fitOutputs(c *rulestate.Change, reserve reserver) (forgotten int) {
 }
 
 // stateError tells the tenant of alerts or series that the rule state had no room for.
-func (r *Rule) stateError(n int) string {
+func (r *Rule) stateError(n int, withholdsPages bool) string {
 	switch {
 	case n == 0:
 		return ""
 	case r.Recording:
 		return fmt.Sprintf("max_alert_state_bytes: %d series of this rule are recorded, but will not be marked stale when they end; aggregate it", n)
 	}
-	return overLimitf("max_alert_state_bytes: this rule has used its share, so %d new alerts were not started; its others go on. %s", n, r.advice()).Error()
+	some := ""
+	if withholdsPages {
+		some = wouldFire
+	}
+	return overLimitf("max_alert_state_bytes: this rule has used its share, so %d new alerts were not started%s; its others go on. %s", n, some, r.advice()).Error()
 }
 
 // seriesError adds to a rule's error, which may be empty, that some of its series were left out.

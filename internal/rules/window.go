@@ -88,6 +88,7 @@ type Inputs struct {
 	// Lags are the other lanes that have yet to write what the window may read.
 	Lags       []Lag
 	Beginnings *Beginnings
+	Unstarted  *Unstarted
 }
 
 // A Window is the evaluation of a lane's next window. It can be run again
@@ -368,23 +369,25 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		change, err := r.record(vector, before, out)
 		fitChange(&change, before, w.roomForChange())
-		change.Error = r.stateError(fitOutputs(&change, reserve))
+		change.Error = r.stateError(fitOutputs(&change, reserve), false)
 		return change, err
 	}
-	breaches, over, err := w.breaches(ctx, store, r, before)
+	followed := withPending(before, w.Unstarted.pending(w.state, r))
+	breaches, over, err := w.breaches(ctx, store, r, followed)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
-	if breaches, err = w.judgeHoles(ctx, store, r, breaches, before); err != nil {
+	if breaches, err = w.judgeHoles(ctx, store, r, breaches, followed); err != nil {
 		return rulestate.Change{}, err
 	}
 	w.noteGivenUp(r, breaches, before)
-	leftOut := fitAlerts(breaches, before, reserve)
+	unstarted := fitAlerts(breaches, before, reserve)
+	leftOut, withholds := len(unstarted), w.Unstarted.follow(w.state, r, before, unstarted)
 	if leftOut > 0 {
 		leftOut += over.count
 	}
 	change := r.changeOf(breaches, before, out.at)
-	change.Error = cmp.Or(r.stateError(leftOut), over.text(), fitChange(&change, before, w.roomForChange()))
+	change.Error = cmp.Or(r.stateError(leftOut, withholds), over.text(), fitChange(&change, before, w.roomForChange()))
 	out.alerts(before, change)
 	return change, nil
 }

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -11,6 +12,9 @@ import (
 
 // loggedLifetime is that of an alert which is in a log, and so is sure to be resolved. It is as long as a rule's.
 const loggedLifetime = 6 * time.Hour
+
+// KindLabel has the name of a notice that is sent under a rule's alertname.
+const KindLabel = "tidemark_notice"
 
 // A Replica is this node's copy of a partition.
 type Replica interface {
@@ -49,7 +53,7 @@ func (a *Announcer) recall() memory {
 			m.led[r.ID()] = r
 		}
 		for _, kept := range r.Rules().Announcements() {
-			if string(kept.Labels.Get("alertname")) != a.name {
+			if cmp.Or(string(kept.Labels.Get(KindLabel)), string(kept.Labels.Get("alertname"))) != a.name {
 				continue
 			}
 			k := key{kept.Tenant, string(kept.Labels)}
