@@ -116,3 +116,10 @@ func (n notification) lastWord() lastWord {
 	}
 	return lastWord{last.ID, last.EndsAt}
 }
+
+// PagerHasHeard reports whether a tenant's pager has all that it will be told of a page as that now stands.
+func (c *Client) PagerHasHeard(tenant string, page *rulestate.Page) bool {
+	destination, _ := c.pagerOf(tenant)
+	_, taken := page.Delivery(c.destinationID(destination))
+	return taken || page.Settled
+}

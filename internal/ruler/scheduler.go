@@ -85,6 +85,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	rpc.HandleJSON(cfg.Network, methodUnpaged, s.serveUnpaged)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	rpc.HandleJSON(cfg.Network, methodFiresUntil, s.serveFiresUntil)
+	rpc.HandleJSON(cfg.Network, methodRecollect, s.serveRecollect)
 	rpc.HandleJSON(cfg.Network, methodShowings, s.serveShowings)
 	return s
 }

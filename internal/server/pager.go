@@ -19,6 +19,7 @@ func (n *node) assemblePagers() *pager.Service {
 	// A child counts for all that it may take, and a small node that is counted as full refuses everyone's new series.
 	childMemory := min(max(n.cfg.MemoryBytes/16, 24<<20), 64<<20)
 	sandbox := receiver.NewSandbox(n.scheduler, max(1, children), childMemory, n.memory.AccountChildren)
+	rulers := ruler.SpellAsker{Network: n.network, Replicas: n.catalog.Replicas}
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
@@ -27,7 +28,8 @@ func (n *node) assemblePagers() *pager.Service {
 		History:        n.history,
 		ClusterVersion: n.clusterVersion,
 		CatchUp:        n.catchUpWith,
-		FiresUntil:     ruler.SpellAsker{Network: n.network, Replicas: n.catalog.Replicas}.FiresUntil,
+		FiresUntil:     rulers.FiresUntil,
+		Recollect:      rulers.Recollect,
 	})
 	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)

@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-After `recover`, an alert ends and pages again, or restarts its `for`. One that fired at `--reset` is never resolved.
+After `recover`, an alert ends and pages again, or restarts its `for`. At an outside Alertmanager, one whose points were all lost in a `--reset` is not resolved, and lapses after six hours.
 
 ## How it showed
 
@@ -18,9 +18,23 @@ The reviewer's opinion: The resolution is fixable.
 
 ## What has been tried
 
-The replay after a reset resolves an alert whose points are left. If they are all lost too, nothing in the partition names the alert, and it fires until it lapses: for six hours at an outside Alertmanager, and up to seven days at a pager.
+The replay after a reset resolves an alert whose points are left. If they are all lost too, nothing in the partition names the alert, and it fires until it lapses: for six hours at an outside Alertmanager. At a pager that was up to seven days.
 
-Its destination still has it, so this half can be fixed. It is not built. A pager would have to end the spells of a partition that was reset, once that has caught up without reopening them. An outside Alertmanager does not say which program or partition sent an alert.
+Its destination still has it, so this half can be fixed. That is built for a pager. An outside Alertmanager does not say which program or partition sent an alert. An annotation could say so, and a recovered
+leader could list the alerts that have it. That is not built, and is no case of two histories.
+
+## The fix for a pager
+
+The invariant: a pager resolves an alert by itself only if each spell that keeps it firing began before a recovery of its partition, that partition no longer has the page, and no rule of that name there may yet reopen it.
+
+Once a minute, a pager asks each partition from which it has a firing alert. One that was not recovered since answers with nothing. A rule may yet reopen an alert until it has been evaluated for 90 s beyond the recovery,
+while it fails, while it has an alert that has been pending since then, and while the pager has yet to take one of its pages. So a breach that goes on is neither resolved nor paged again at a pager, even with a `for`.
+
+Two other ways were weighed. The pager could end an alert that is no longer repeated, but repeats are not logged, and an outage would resolve everything.
+The recovered leader could send a list of all that it has, but that needs a new kind of entry, and the leader does not know which tenants it has lost.
+
+`TestAPagerEndsOnlyTheSpellsThatAResetPartitionDoesNotReopen` in `internal/ruler` plays six histories, each with late senders, failing queries, a failing log and a pager that is down.
+A rule that fails for good keeps its old alerts firing until they lapse, as it would have without the recovery.
 
 ## Two histories
 
@@ -33,7 +47,7 @@ The points that tell them apart are the ones that were lost.
 
 ## The marked test
 
-`TestAnAlertWhosePointsAreLostInAResetIsResolved`, in `internal/ruler`.
+`TestAnAlertWhosePointsAreLostInAResetIsResolved`, in `internal/ruler`, which has an outside Alertmanager.
 
 ## The second reader's verdict
 

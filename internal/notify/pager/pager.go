@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/notify/pager/plan"
 	"github.com/harborlight/tidemark/internal/notify/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/history"
@@ -76,6 +77,8 @@ type Config struct {
 	Guard       *crashguard.Guard
 	// FiresUntil asks the rules until what time of the data each of some spells is known to fire.
 	FiresUntil func(ctx context.Context, tenant string, spells []*pagerstate.Spell) []int64
+	// Recollect asks a partition what it knows of a tenant's pages, if it was recovered since some time.
+	Recollect func(ctx context.Context, tenant string, p model.Partition, since int64) plan.Recollection
 	// History, if set, is told of silences, of muted alerts and of notifications.
 	History *history.Recorder
 	// ClusterVersion, if set, says which records may be written.

@@ -70,6 +70,9 @@ func newRunner(s *Service, store store, tenant string) *runner {
 func (r *runner) wakeUp() { r.wake.Send() }
 
 func (r *runner) run(ctx context.Context) {
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
+	r.tasks.Go(func() { r.resolveForgotten(asking) })
 	defer func() {
 		for range r.underWay {
 			<-r.finished
