@@ -168,6 +168,13 @@ func (t *NodeTime) SteppedTo(ms int64) bool {
 	return wall-t.Now().UnixMilli() > tolerance && abs(wall-ms) <= tolerance
 }
 
+// IsWithinStep reports whether a time lies between Now and the machine's clock, and near neither. A client that names it
+// may mean the past or the future, by which of the two it keeps to.
+func (t *NodeTime) IsWithinStep(ms int64) bool {
+	wall, now := t.machine.Now().UnixMilli(), t.Now().UnixMilli()
+	return min(wall, now)+tolerance < ms && ms < max(wall, now)-tolerance
+}
+
 // Doubt returns why Now may be too late, or far too early. It is nil if it is neither. Work that goes by the
 // time must wait meanwhile. A dispute is no such reason, because the earlier of the times is taken.
 func (t *NodeTime) Doubt() error {

@@ -153,7 +153,7 @@ func TestAStorageNodeThatLeadsNothingInALargeClusterLearnsTheTime(t *testing.T) 
 }
 
 // The client and the node's machine have both stepped forwards. The client begins a silence at once, by naming its own time.
-func TestASilenceThatIsSlowToArriveAfterAStepBeginsWhenItSays(t *testing.T) {
+func TestASilenceThatIsSlowToArriveAfterAStepIsRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const step = 95 * sec
 		c := newCluster(t, 1, 1)
@@ -164,8 +164,26 @@ func TestASilenceThatIsSlowToArriveAfterAStepBeginsWhenItSays(t *testing.T) {
 		require.True(t, n.time.SteppedTo(startsAt), "the step is not noticed")
 		n.run(6 * sec)
 		require.False(t, n.time.SteppedTo(startsAt), "a silence that was planned for then would mute early")
-		require.LessOrEqual(t, startsAt, n.time.Now().Add(step).UnixMilli(), "it is late by more than the step")
+		require.True(t, n.time.IsWithinStep(startsAt), "the silence begins late")
 	})
+}
+
+func TestOnlyAStartBetweenTheTwoTimesIsWithinAStep(t *testing.T) {
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 1)
+			c.sendToAll(c.nodes, time.Minute)
+			n := c.nodes[0]
+			n.skew.Store(int64(step))
+			c.sendToAll(c.nodes, 10*sec)
+			justInside := step / 600
+			for in, within := range map[time.Duration]bool{
+				-step: false, 0: false, justInside: true, step / 2: true, step - justInside: true, step: false, 2 * step: false,
+			} {
+				require.Equal(t, within && step != 0, n.time.IsWithinStep(time.Now().Add(in).UnixMilli()), "step %v, start in %v", step, in)
+			}
+		})
+	}
 }
 
 // The client has stepped forwards before the nodes' machines. It begins a silence at once, by naming its own time.

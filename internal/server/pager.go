@@ -35,7 +35,7 @@ func (n *node) assemblePagers() *pager.Service {
 	n.tasks = append(n.tasks, pagers.Run)
 	n.routes = append(n.routes, pagerapi.Routes(pagerapi.Config{
 		Catalog: n.catalog, Pagers: pagers, Sandbox: sandbox, Scheduler: n.scheduler, Memory: n.budget.Queries, ExternalURL: externalURL,
-		SteppedTo: n.time.SteppedTo,
+		SteppedTo: n.time.SteppedTo, IsWithinStep: n.time.IsWithinStep,
 	})...)
 	return pagers
 }

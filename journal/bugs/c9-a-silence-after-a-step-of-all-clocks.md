@@ -4,16 +4,30 @@ Area: Clocks
 
 Harm: Lost pages
 
-**This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
+**This bug is open** for a client whose clock differs from its node's machine. A start within a step is now refused.
 
 ## Known issue
 
-After a step of the clocks, amtool's silence begins early or late.
+If amtool's clock differs from that of the node's machine, its silence begins early or late.
+
+## The refusal
+
+While a node's machine and the cluster's time differ, a silence whose start lies between the two, and over 5 s from both, gets 503. The message says to leave out the start, or to try again when the clocks agree.
+That settles the first row of [the table below](#what-is-left), for steps in both directions. An edit that keeps a stored silence's start is taken, or nobody could extend a silence meanwhile.
+
+A machine that stays wrong refuses such starts for as long as it does. Other nodes take them.
+
+A start at what the machine shows still begins at once, which is the third row. Refusing it too would settle that row. It would also refuse every `amtool silence add` for up to ten minutes after a step of all clocks, to spare a silence that
+is planned for the very seconds that one wrong machine shows. So that guess was kept, and it is a choice, not a case of two histories.
+
+`TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce` has the refusal and the edit, with real processes.
 
 ## Two histories
 
-The nodes' machines have stepped an hour ahead, which the nodes do not believe. A silence arrives that begins 6 s before what the machines show. In the first history the client shares the step, means the present, and its request took 6 s: it must mute at once. In the second the client's clock is right, and it plans a silence for 59 min 54 s from now: it must not. The request says nothing of the client's clock, so the two are alike byte for byte.
-[Two more pairs](#what-is-left) are below, with their second reading. `TestASilenceThatNamesTheSteppedPresentBeginsAtOnce` is the marked test.
+No node's machine has stepped, and a silence arrives that begins in an hour. In the first history the client's clock has stepped an hour ahead, and it means the present: it must mute at once. In the second the client plans a silence for then: it must not.
+The request says nothing of the client's clock, so the two are alike byte for byte, and refusing would refuse every planned silence. `TestASilenceFromAClientThatAloneHasSteppedIsNotLeftPending` is the marked test.
+
+The second reader's verdict on the refusal and on what it leaves: open.
 
 ## As it was closed
 

@@ -150,6 +150,11 @@ func TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce(t *testing.T) {
 	m := team{t, c.Nodes[0].URL, "a"}
 	m.configure(hook.URL, true)
 	m.silence("Other") // It waits until the node has compared its clock.
+	planned := fmt.Sprintf(`"startsAt": %q,`, time.Now().Add(step/2).Format(time.RFC3339))
+	var made struct{ SilenceID string }
+	require.NoError(t, json.Unmarshal([]byte(m.must("POST", "/alertmanager/api/v2/silences", fmt.Sprintf(
+		`{%s "matchers": [{"name": "alertname", "value": "Planned"}], "endsAt": %q}`, planned, time.Now().Add(step).Format(time.RFC3339))).body), &made))
+	planned += fmt.Sprintf(`"id": %q,`, made.SilenceID)
 	for _, n := range c.Nodes {
 		stepClock(t, n, step, time.Hour)
 	}
@@ -158,8 +163,17 @@ func TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce(t *testing.T) {
 			begins := time.Now().Add(step + in)
 			a := m.call("POST", "/alertmanager/api/v2/silences", fmt.Sprintf(`{"matchers": [{"name": "alertname", "value": %q}], "startsAt": %q, "endsAt": %q}`,
 				name, begins.Format(time.RFC3339Nano), begins.Add(time.Hour).Format(time.RFC3339)))
-			require.Equal(t, http.StatusOK, a.status, a.body)
+			if name == "Between" {
+				require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+				require.Contains(t, a.body, "leave out startsAt")
+			} else {
+				require.Equal(t, http.StatusOK, a.status, a.body)
+			}
 		})
+	}
+	for comment, start := range map[string]string{"without a start": "", "with the start of one that is stored": planned} {
+		m.must("POST", "/alertmanager/api/v2/silences", fmt.Sprintf(`{%s "matchers": [{"name": "alertname", "value": "Planned"}], "comment": %q, "endsAt": %q}`,
+			start, comment, time.Now().Add(3*step).Format(time.RFC3339)))
 	}
 	for _, name := range []string{"Muted", "Later", "Between"} {
 		m.post(name, 3*step)

@@ -59,6 +59,8 @@ type Config struct {
 	ExternalURL string
 	// SteppedTo reports whether the machine's clock has been stepped forwards to a time, and the pagers have not followed.
 	SteppedTo func(ms int64) bool
+	// IsWithinStep reports whether a time lies between the pagers' and the machine's, where those differ.
+	IsWithinStep func(ms int64) bool
 }
 
 // requestsPerTenant is how many of a tenant's requests a node serves at once. Each may fetch the pager's whole state.

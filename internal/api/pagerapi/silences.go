@@ -162,7 +162,8 @@ func (a api) postSilence(r *request) error {
 	}
 	// amtool begins a silence at once by naming its own time. After a step forwards that is ahead of now. The request may have
 	// waited for its turn or its body, and its client may have read the clock before that wait or after it.
-	if a.SteppedTo(s.StartsAt) || a.SteppedTo(s.StartsAt+time.Since(r.arrived).Milliseconds()) {
+	meansNow := a.SteppedTo(s.StartsAt) || a.SteppedTo(s.StartsAt+time.Since(r.arrived).Milliseconds())
+	if meansNow {
 		s.StartsAt = now
 	}
 	var old *pagerstate.Silence
@@ -173,6 +174,12 @@ func (a api) postSilence(r *request) error {
 	}
 	if err != nil {
 		return err
+	}
+	// An edit that keeps the stored start says nothing of the client's clock.
+	if start := posted.StartsAt.or(now); !meansNow && start != old.GetStartsAt() && a.IsWithinStep(start) {
+		return refuse(http.StatusServiceUnavailable, "this node's clock has stepped, and the cluster has not followed, so it cannot tell "+
+			"whether startsAt is in the past or the future. To mute at once, leave out startsAt, as `tidemark silence add` and the UI do. "+
+			"Otherwise try again when the clocks agree, or at another node")
 	}
 	changes := []*pagerstate.Silence{s}
 	switch {
