@@ -359,7 +359,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A31: a true alert near a gap comes only as a report, which routes can miss **(open)**](a31-a-true-alert-near-a-gap-comes.md)
 - [A33: a cluster that starts with its clocks ahead finds no data, and pages **(open)**](a33-a-cluster-that-starts-with-its-clocks.md)
 - [A34: while most nodes are down, a cluster without `--alertmanager` tells nobody **(open)**](a34-while-most-nodes-are-down-a-cluster.md)
-- [A35: a rule beyond its share of alert state starts no new alerts **(open)**](a35-a-rule-beyond-its-share-of-alert.md)
+- [A35: alerts for which there is no room page nobody on their own route **(open)**](a35-a-rule-beyond-its-share-of-alert.md)
 - [A36: after `recover` an alert pages again, or is never resolved **(open)**](a36-after-recover-an-alert-pages-again-or.md)
 - [A37: a notification comes twice at a change of leader **(open)**](a37-a-notification-comes-twice-at-a-change.md)
 - [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
