@@ -34,7 +34,7 @@ const challenge = `Bearer realm="tidemark"`
 func Handler(routes []rest.Route, authorizer *access.Authorizer, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
-	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(16<<10), gzhttp.CompressionLevel(1)) // The options are valid.
+	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
 	// Without this, any web page could make a browser change a cluster that has no credentials.
 	sameSite := http.NewCrossOriginProtection()
 	for _, route := range withIndex(routes) {
