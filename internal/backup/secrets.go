@@ -150,9 +150,14 @@ func (r *restore) openSecrets(ctx context.Context) error {
 var errNoKey = errors.New("they are encrypted with another key; restore again with the --secrets-key of the cluster that had them, " +
 	"or if it had none, with its admin token as that")
 
-// checkSecrets fails if a tenant has some that could not be decrypted.
+// checkSecrets fails if a tenant has some that could not be decrypted. Those include the default alertmanager_urls, where it
+// would get them as its own.
 func (r *restore) checkSecrets(id string) error {
-	if r.Secrets != nil && slices.Contains(r.Secrets.Tenants, id) {
+	if r.Secrets == nil {
+		return nil
+	}
+	inherits := !r.withTemplate && !r.lineages[tenant.Template].isSame && r.catalog.Overrides(id)[urlsSetting] == nil
+	if slices.Contains(r.Secrets.Tenants, id) || inherits && slices.Contains(r.Secrets.Tenants, tenant.Template) {
 		return errNoKey
 	}
 	return nil

@@ -67,6 +67,9 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 // past a setting that the cluster refuses.
 func (r *restore) change(ctx context.Context, id string, changes tenant.Overrides) (tenant.Settings, error) {
 	r.limitAcceptance(changes)
+	if r.checkSecrets(id) != nil {
+		delete(changes, urlsSetting) // The backup only seems to have none.
+	}
 	present, wanted := r.here.SumsOf(id), catalog.SumsOfSettings(changes.Merge(nil))
 	r.addToBaseline(id, wanted)
 	maps.DeleteFunc(changes, func(name string, _ json.RawMessage) bool {

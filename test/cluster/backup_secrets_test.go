@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func TestBackupsAndTheBucketHoldSecretsOnlyUnderTheClustersKey(t *testing.T) {
@@ -65,4 +66,33 @@ func TestBackupsAndTheBucketHoldSecretsOnlyUnderTheClustersKey(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, as(other, "GET", "/alertmanager/config", "").status)
 	run(other, "restore --secrets-key "+adminToken+" "+whole, 0)
 	require.Equal(t, want, secretsOf(other))
+}
+
+// V950. A restore that cannot read some alertmanager_urls must not take them for absent.
+func TestARestoreWithoutTheKeyRemovesNoAlertmanagerAndNamesThoseThatItLacks(t *testing.T) {
+	t.Parallel()
+	const own, inherited = "http://127.0.0.1:1/own", "http://127.0.0.1:1/inherited"
+	place := t.TempDir()
+	urlsOf := func(n *localcluster.Node, id string) []string {
+		return decode[tenant.Settings](t, call("GET", n.URL+"/admin/tenants/"+id, "")).AlertmanagerURLs
+	}
+	source := start(t, 1).Nodes[0]
+	admin := team{t, source.URL, "a"}
+	admin.must("PUT", "/admin/tenants/_default", `{"alertmanager_urls": ["`+inherited+`"]}`)
+	admin.must("PUT", "/admin/tenants/a", `{"alertmanager_urls": ["`+own+`"]}`)
+	admin.must("PUT", "/admin/tenants/b", `{}`)
+	const key = " --secrets-key a-key-that-no-node-has"
+	shell{node: source}.run(t, "backup "+place+key, 0)
+
+	shell{node: source}.run(t, "restore --replace "+place, 3, "--secrets-key")
+	require.Equal(t, []string{own}, urlsOf(source, "a"))
+	require.Equal(t, []string{inherited}, urlsOf(source, "b"))
+	source.Kill()
+
+	other := start(t, 1).Nodes[0]
+	shell{node: other}.run(t, "restore --tenant b "+place, 3, "--secrets-key", "tenant b")
+	shell{node: other}.run(t, "restore --tenant b "+place+key, 0)
+	require.Equal(t, []string{inherited}, urlsOf(other, "b"))
+	shell{node: other}.run(t, "restore --tenant b --replace "+place, 3)
+	require.Equal(t, []string{inherited}, urlsOf(other, "b"))
 }
