@@ -157,13 +157,14 @@ func TestABacklogAfterATrueStopMarksOnlyWindowsWithinTheStop(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 4)
 		c.sendToAll(c.nodes, 30*sec)
+		beforeTheStop := c.markOfAcme().Add(-sec)
 		c.stopAll(20*time.Minute, 0)
 		for behind := 20 * time.Minute; behind > 0; behind -= 10 * sec {
 			c.nodes[behind/(10*sec)%3].send(-behind, sec)
 			if err := c.nodes[0].checkPresent(); err != nil {
 				var trial heartbeat.Unconfirmed
 				require.ErrorAs(t, err, &trial)
-				require.False(t, trial.ConcernsWindow(22*time.Minute))
+				require.False(t, trial.ConcernsWindow(time.Since(beforeTheStop)))
 			}
 		}
 		c.sendToAll(c.nodes, 15*sec)

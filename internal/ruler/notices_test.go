@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -246,8 +247,12 @@ func TestARoundOfNoticesForAllTenantsAsksEachNodeOnce(t *testing.T) {
 		h := &herald{}
 		told := map[string]bool{}
 		for round := 1; round <= tenants/maxNoticed; round++ {
+			earlier := h.notices
 			s.composeNotices(t.Context(), h)
 			assert.Len(t, h.notices, maxNoticed)
+			for _, n := range earlier {
+				require.Equal(t, announce.Blind, h.role(n), "the notice of a tenant that is out of turn would be resolved")
+			}
 			assert.EqualValues(t, round, calls.Load())
 			for _, n := range h.notices {
 				told[n.Tenant] = true

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -289,4 +290,30 @@ func TestALateHeadOfAnEarlierLineCostsAHealthyPartitionNoPoint(t *testing.T) {
 	for _, m := range r[0].head(t).Blocks.Blocks {
 		require.Contains(t, r[0].objects(t), m.Name)
 	}
+}
+
+// The second replica finds no head while the first is about to write one. Its proposal is logged only after the first has sealed again.
+func TestALateProposalOfALineMarksNoLogThatLacksNothing(t *testing.T) {
+	if knownbug.Open(t, "V302", "the log is marked") {
+		return
+	}
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared)
+	sealValue(t, r, longAgo, 1)
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))
+	var late []byte
+	require.NoError(t, r[0].SaveHead(t.Context(), func(ctx context.Context, list []byte) error {
+		require.NoError(t, publishTo(t, r)(ctx, list))
+		require.Error(t, r[1].SaveHead(ctx, func(_ context.Context, list []byte) error {
+			late = list
+			return context.DeadlineExceeded
+		}))
+		return nil
+	}))
+	endPeriod(2, longAgo+1, r...)
+	_, _ = r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error { // Its list may lose.
+		return errors.Join(publishTo(t, r)(ctx, late), publishTo(t, r)(ctx, list))
+	})
+	leadToTheEnd(t, 2, r...)
+	require.False(t, r[0].isMarked(), "the log is marked")
 }

@@ -24,3 +24,6 @@ Every node reads the same objects at the same address in both, for as long as th
 ## Whether it has a fix
 
 The second reader of [D27](d27-majority-with-a-copy-of-the-bucket.md#whether-it-has-a-fix) named these cases as having none.
+
+Another second reader agreed, for a mount that lasts longer than the disks have room. Until then, keeping the files is right in both histories, as it was for D27.
+But there a returning replica ends the wait and tells them apart. Here nothing ever does, so every healthy cluster would keep its disks full, and that only moves the three hours for which it keeps its files now.

@@ -8,4 +8,6 @@ The promise is that no answer is short without saying so, so the old test demand
 
 ## The second reader's verdict
 
-Open.
+**The change stands, and the test was tightened.** The old test and U900's cannot both pass, and a mark is the safe answer of the two.
+But the old one did demand a promise: a complete answer within 10 s while each partition has a majority. [The guarantees](../../docs/guarantees.md#2-an-answer-is-in-order-and-whole-or-marked) now name the exception.
+The new test asked only about a window of 22 minutes, which at first reaches two minutes too far. It now asks, at each step, about one that begins just before the watermark of the stop. A window that begins between those two is marked as well.

@@ -13,4 +13,8 @@ Since the fix of [D27](../bugs/d27-majority-with-a-copy-of-the-bucket.md#the-fix
 
 ## The second reader's verdict
 
-Open.
+**As strict.** The promise behind the old tests is that a node which is down costs the others no write, and not that they drop each file at once. All six now check that on a full disk, and a new test checks it on one that fills.
+The full disk also keeps `…TakesNoOthersSayAway` honest: with room, the disputed file would stay for the wrong reason. No limit, seed or assertion on points changed.
+
+Three real nodes agreed. With one killed, the others kept 166 kB of blocks. One whose disk then filled kept none 12 s later, and none kept any 15 s after the third was back. All 72,000 points were answered throughout.
+A file that is in a snapshot leaves the disk only with the next one, which the 2 GiB of slack must cover.

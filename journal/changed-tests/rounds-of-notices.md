@@ -9,4 +9,6 @@ Both count work with 30,000 tenants held, and [the rounds have changed](../what-
 
 ## The second reader's verdict
 
-Open.
+**The first is stricter. The second was weaker, and has been mended.** Neither old test was wrong: the design changed, and they count its work.
+The second did not check the risk that turns bring, which is that the notice of a tenant out of turn is resolved. It does now.
+The 140 s also miss the target of a notice within 150 s, so [the guarantees](../../docs/guarantees.md#how-late-a-page-may-be) now list that case.

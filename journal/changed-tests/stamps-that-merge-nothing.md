@@ -7,4 +7,8 @@
 
 ## The second reader's verdict
 
-Open.
+**Both changes stand.** The first marked test demanded what cannot be had without renaming a stored series, and the new one demands a clear refusal, right counts and a way out that works.
+The second old test's two points do have two readings, and the new one asks for the same sum in more cases.
+
+But each flush of the new test is one request, and an Agent cuts a large flush into several, of which one has the sign. That case doubles a sum for one flush: [V953](../bugs/v953-a-request-before-the-agents-sign.md), with a marked test.
+An Agent whose `expected_tags_duration` begins or ends three times in five minutes also passes for two writers, and some of its gauges get 400. That is [the stated limit](../../docs/sending.md#senders-that-would-share-a-series) for a process that keeps restarting.

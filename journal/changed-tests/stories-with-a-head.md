@@ -13,4 +13,7 @@
 
 ## The second reader's verdict
 
-Open.
+**As strict about what is promised.** Each changed story still requires every point, and several now do so without an operator. The oracle lost two excuses and two remedies, and gained none.
+The stories of a minority no longer require a block, but still require every point after the refill.
+
+The oracle's part at version 8 is now made by today's code, so it no longer shows what that release could leave behind. The stored data of each release covers the usual case, and `v8_lists_test.go` three odd ones.

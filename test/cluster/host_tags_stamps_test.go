@@ -154,3 +154,20 @@ func TestANodeWithoutTheCatalogRefusesOnlyTheHostsWhoseStampsHaveChanged(t *test
 	require.Equal(t, "7", d.sum(`increase(orders{host="a"}[1h])`, now), "the retry counts too")
 	behind.flush("b", now)
 }
+
+// An Agent cuts a large flush into several requests, of which only one has datadog.agent.running.
+func TestARequestBeforeTheAgentsOwnSeriesDoublesNoSumAtAChangeOfTags(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "V953", "both series count") {
+		return
+	}
+	d := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}
+	d.announce("a", "release:1")
+	d.agentFlush(time.Now().Unix(), []string{"release:1"})
+	d.announce("a", "release:2")
+	at := time.Now().Unix() + 5
+	d.flush("a", at, "release:2")
+	d.send("/api/v1/series", fmt.Sprintf(
+		`{"series": [{"metric": "datadog.agent.running", "host": "a", "tags": ["release:2"], "points": [[%d, 1]]}]}`, at))
+	require.Equal(t, "50", d.sum("queue", at), "both series count")
+}
