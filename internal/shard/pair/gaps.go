@@ -74,7 +74,8 @@ func (p *Pair) paceAt(t int64) int64 {
 	return pace
 }
 
-// isMoved reports whether a point comes early after two even gaps, as when a reload has moved the half's scrapes.
+// isMoved reports whether a point comes early after two even gaps, as when a reload has moved the half's scrapes,
+// or after a late one, as when the half has been paused.
 func (r ref) isMoved() bool {
 	t := r.measured.T
 	if r.at < 3 || t[r.at-3] < r.knownFrom {
@@ -82,7 +83,7 @@ func (r ref) isMoved() bool {
 	}
 	own, last, earlier := t[r.at]-t[r.at-1], t[r.at-1]-t[r.at-2], t[r.at-2]-t[r.at-3]
 	before := gaps{min(last, earlier), max(last, earlier)}
-	return before.areEven() && own < before.shortest-before.shortest/partsOfJitter
+	return (before.areEven() || last > earlier) && own < before.shortest-before.shortest/partsOfJitter
 }
 
 // isUsual reports whether a gap fits the pair's interval as the gap begins, or as the window ends.

@@ -195,7 +195,7 @@ func (p *Pair) choose(ctx context.Context) (isPreferreds bool, _ error) {
 	}
 	if isWhole {
 		w.chosen = append(w.chosen, start.inWindow())
-	} else if err := w.join(ctx, ref{start, start.lo}); err != nil || (f.ofCounter && w.keepOwnCountersApart()) {
+	} else if err := p.join(ctx, ref{start, start.lo}); err != nil || (f.ofCounter && w.keepOwnCountersApart()) {
 		return false, err
 	} else if f.byEdges {
 		w.dropBesideCut()
@@ -217,7 +217,7 @@ func (w *windows) findStart(ctx context.Context) (start *half, isWhole bool, _ e
 		if w.beginsLate(h) {
 			continue
 		}
-		if _, _, leaves := w.leave(ref{h, h.lo}); !leaves {
+		if _, _, leaves := w.leave(ref{h, h.lo}, func(gap) bool { return false }); !leaves {
 			return h, true, nil
 		}
 		start = cmp.Or(start, h)
@@ -362,15 +362,15 @@ func (h *half) hasNear(r ref, within int64) bool {
 }
 
 // leave follows a half from one of its points until another half has a scrape which it has missed. It returns where
-// the half's stretch ends, and the point that stands in.
-func (w *windows) leave(from ref) (end int, next ref, leaves bool) {
+// the half's stretch ends, and the point that stands in. It goes on over the gaps that pass.
+func (w *windows) leave(from ref, passes func(gap) bool) (end int, next ref, leaves bool) {
 	h := from.half
 	first, _ := slices.BinarySearch(h.holes, from.at)
 	for _, at := range h.holes[first:] {
 		if at >= h.hi-1 {
 			break
 		}
-		if next, ok := w.standIn(ref{h, at}); ok {
+		if next, ok := w.standIn(ref{h, at}); ok && !passes(gap{ref{h, at}, h.measured.T[at+1]}) {
 			return at + 1, next, true
 		}
 	}
@@ -417,9 +417,11 @@ func (w *windows) takeOver(last ref) (end int, best ref, found bool) {
 }
 
 // join chooses the points of a window in which no half is whole. It stays with each half until that misses a scrape.
-func (w *windows) join(ctx context.Context, at ref) error {
+// One short gap of another half, as after a pause, does not make the usual ones near it missed scrapes.
+func (p *Pair) join(ctx context.Context, at ref) error {
+	w := &p.windows
 	for {
-		end, next, leaves := w.leave(at)
+		end, next, leaves := w.leave(at, p.isUsual)
 		if at.at < end {
 			w.chosen = append(w.chosen, at.until(end))
 		}
