@@ -22,4 +22,4 @@ If the bucket loses a partition's head while its leader changes, the partition's
 The log has every cut of that head, and seals the points again. So the mark is needless, and errs on the safe side. It takes a lost head, and a proposal that outlasts another leader's whole turn.
 To leave the mark out whenever the log has the head's cuts would be wrong after a recovery, which is why it is there. A fix needs a line's first list to name the head that it replaces.
 
-`TestALateProposalOfALineMarksNoLogThatLacksNothing` in `shard` plays those steps, and is marked as expected to fail. The oracle's seeds are 0 to 7 unless it is given more.
+`TestALateProposalOfALineMarksNoLogThatLacksNothing` in `shard` plays those steps, and is marked as expected to fail. The oracle's seeds are 0 to 7 unless it is given more. Its IDs are not seeded, but those eight passed 60 times of 60.

@@ -14,4 +14,4 @@ The short gap passed for the pair's interval. So the ordinary gaps near it looke
 ## The fix
 
 A point that comes early after a late one sets no pace, and a join leaves a half only at a gap that is unusual.
-`TestOneShortGapAfterAPauseNeitherAddsPointsNorHidesATakeover` fails without either part. The comparison of [18,900 histories](../a-pair-keeps-its-pace.md#results) was not run again.
+`TestOneShortGapAfterAPauseNeitherAddsPointsNorHidesATakeover` fails without either part. [The comparison of pages](../a-pair-keeps-its-pace.md#results) gives the same counts with it and without, 270 false and 87 lost in 840 histories of seed 952. It has no pauses.
