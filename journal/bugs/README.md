@@ -711,6 +711,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U312: an import that exited with 0 was short, or merged two series](u312-an-import-was-short-or-merged.md)
 - [V300: replicas that all have a copy of the bucket seal into the copy **(open)**](v300-every-replica-with-a-copy-of-the-bucket.md)
 - [V302: after the bucket loses a head, two leaders can mark a log that lacks nothing **(open)**](v302-a-lost-head-can-mark-a-whole-log.md)
+- [V950: a restore without the secrets' key removed `alertmanager_urls`](v950-a-restore-without-the-key-removed-alertmanagers.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
 - [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
@@ -1026,6 +1027,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U511: a pair's count is one short as its second half goes away](u511-a-count-is-short-as-the-second-half-goes.md)
 - [U515: a pair whose `up` could not be read showed both sides of a changed label, as complete](u515-an-unreadable-up-left-no-mark.md)
 - [V301: a series with its own value for a host's tag is renamed when the Agent stops adding that **(open)**](v301-a-series-own-value-beside-the-agents.md)
+- [V952: one short gap after a pause upset a pair's counts](v952-one-short-gap-after-a-pause.md)
+- [V953: a sum doubles for one flush as an Agent begins to add other tags **(open)**](v953-a-request-before-the-agents-sign.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
