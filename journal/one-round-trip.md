@@ -37,3 +37,8 @@ The prober now follows the median round trip. Two of those are added to the wait
 
 A node was sent one probe at a time, so a query waited half a round trip for the one before its own. Up to four may now be out, at least 5 ms apart. With a round trip of 40 ms and a query every 7, the mean wait went from 59.9 to 46.8 ms on fake time. The floor is 40.
 A cluster that answers within 5 ms sends no more probes than before. Probes were 1% of all processor time with the zone dark, and may now be twice that.
+
+## Two smaller changes
+
+- **Listings** first test each value's newest series, which is known without reading its list. The metric names of `go test ./internal/shard -bench LabelsOfDeadSeries` over 30 days went from 8.0, 7.9 and 8.1 ms to 0.20, 0.22 and 0.26. Over the last hour, when most are dead, they went only from 13.3, 11.5 and 12.8 to 12.2, 10.8 and 9.7.
+- **No gzip under 16 KiB** (b6688c6f) came out again. Lists of a few hundred series are that small and shrink most, a test expects them to be compressed, and we had not measured the gain.
