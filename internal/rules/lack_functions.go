@@ -23,10 +23,13 @@ func (e effect) ofSubject(function string) (_ effect, isStated bool) {
 	switch function {
 	case "absent", "absent_over_time":
 		return e.negated(), true
-	case "count_over_time", "timestamp", "ts_of_last_over_time", "changes", "resets":
+	case "count_over_time", "timestamp", "ts_of_last_over_time":
 		return e&presence | e.gives(low, sparse), true
-	case "rate", "increase", "delta", "irate", "idelta":
-		return e&presence | e.gives(low, sparse|low), true
+	// These show how their subject has moved. A gap moves one that is computed, such as a count, there and back again.
+	case "changes", "resets", "rate", "increase", "delta", "irate", "idelta":
+		return e&presence | e.gives(low, sparse) | e.gives(values, values), true
+	case "stddev_over_time", "stdvar_over_time", "mad_over_time", "deriv", "predict_linear", "double_exponential_smoothing":
+		return e&presence | e.gives(values, values), true
 	case "sum_over_time", "max_over_time", "integral":
 		return e | e.gives(low, sparse), true
 	case "min_over_time":
@@ -42,8 +45,7 @@ func (e effect) ofSubject(function string) (_ effect, isStated bool) {
 		"deg", "rad", "asin", "atan", "sinh", "tanh", "asinh", "acosh", "atanh":
 		return e, true
 	// Missing points push these in no one direction.
-	case "present_over_time", "stddev_over_time", "stdvar_over_time", "mad_over_time", "ts_of_min_over_time", "ts_of_max_over_time",
-		"deriv", "predict_linear", "double_exponential_smoothing", "start_timestamp", "sin", "cos", "tan", "acos", "cosh",
+	case "present_over_time", "ts_of_min_over_time", "ts_of_max_over_time", "start_timestamp", "sin", "cos", "tan", "acos", "cosh",
 		"histogram_avg", "histogram_fraction", "histogram_quantile", "histogram_quantiles", "histogram_stddev", "histogram_stdvar",
 		"minute", "hour", "day_of_week", "day_of_month", "day_of_year", "days_in_month", "month", "year":
 		return e & presence, true
