@@ -107,3 +107,15 @@ func TestATenantThatHoldsLittleGetsRoomOnANodeThatOthersHaveOverfilled(t *testin
 	require.Zero(t, q.reserve(0, nil, stateRequest{tenant: "b", wanted: 600}, limit))
 	require.Equal(t, 1<<20, q.reserve(0, nil, stateRequest{tenant: "c", wanted: 1 << 20}, limit))
 }
+
+// An equal share leaves one for the next tenant. The rules are small, since the last quarter is kept for such.
+func TestTenantsThatCameFirstLeaveAnotherHalfOfAnEqualShare(t *testing.T) {
+	const limit, tenants = 64 << 20, 8
+	var q nodeQuota
+	for i := range tenants {
+		for range limit / smallRuleBytes {
+			q.reserve(0, nil, stateRequest{tenant: fmt.Sprint(i), wanted: smallRuleBytes}, limit)
+		}
+		require.GreaterOrEqual(t, q.held[fmt.Sprint(i)], limit/(i+2)/2, "tenant %d", i)
+	}
+}

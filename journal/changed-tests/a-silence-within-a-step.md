@@ -8,4 +8,5 @@
 
 ## The second reader's verdict
 
-Open.
+**As strict.** The old tests accepted a start that was late by the step, and the new ones demand a refusal that says what to do. The alert must still page, and the silences on either side must still be taken.
+The table of times checks both edges, for steps in both directions. What is left of C9 keeps a marked test.

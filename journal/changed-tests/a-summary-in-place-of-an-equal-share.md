@@ -6,4 +6,6 @@
 
 ## The second reader's verdict
 
-Open.
+**The change stands, with a test added.** The marked test asked for a whole share, which was never promised, and the new ones ask for what matters, which is the page.
+But they take away the tenant's own room and not the node's, so nothing checked the half that is promised. `TestTenantsThatCameFirstLeaveAnotherHalfOfAnEqualShare` now plays the old history for that.
+As the old test did, it counts one tenant more than there are. Large rules get only three quarters of that half.
