@@ -464,6 +464,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U1502: an alert pages while the rule that would inhibit it catches up **(open)**](u1502-an-inhibitor-whose-rule-is-behind.md)
 - [U1503: the early spells of an alert that flapped through a long hold are passed over **(open)**](u1503-early-spells-of-a-flapping-alert.md)
 - [U1504: a long hold after a correction of the date skips windows](u1504-a-hold-after-a-correction-skips-windows.md)
+- [V951: `changes` of a recorded count paged for a gap that was filled](v951-changes-of-a-count-paged-for-a-gap.md)
 - [V1000: a resolved page was repeated as firing](v1000-a-resolved-page-was-repeated-as-firing.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
