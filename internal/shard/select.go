@@ -229,7 +229,7 @@ func (f *selected) link(i int32) bool {
 		same := &f.incarnations[*next]
 		same.lifetime = same.lifetime.Union(l.lifetime)
 		if l.inMemory {
-			same.slot = l.slot
+			same.slot, same.inMemory = l.slot, true
 		}
 		return false
 	}

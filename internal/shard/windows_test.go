@@ -121,7 +121,7 @@ func (w *windowWorld) describe(s *Samples, end int64) (facts []uint64) {
 	return append(facts, uint64(s.T[first]), math.Float64bits(s.V[first]), uint64(s.T[last]), math.Float64bits(s.V[last]), uint64(count))
 }
 
-// scrapeAll writes a point of most hosts. Some are silent for long, or send in bursts.
+// scrapeAll writes a point of most hosts. Some are silent for long, send in bursts, or are always late.
 func (w *windowWorld) scrapeAll(rng *rand.Rand, now int64, values []float64, backlog *[]model.Series) {
 	for host := range min(len(values), int(now-start)/200_000+2) {
 		if w.what.Run != outline.Level || rng.IntN(100) == 0 {
@@ -139,6 +139,9 @@ func (w *windowWorld) scrapeAll(rng *rand.Rand, now int64, values []float64, bac
 			at -= rng.Int64N(w.what.Range)
 		case n < 100 || (host == 3 && now/900_000%3 == 0) || (host == 4 && now/60_000%4 > 0) || (host == 6 && now > start+3_000_000):
 			continue
+		}
+		if host == 9 {
+			at -= 240_000
 		}
 		s := windowPoint(host, at, v)
 		if host == 8 && rng.IntN(300) == 0 {
@@ -304,4 +307,23 @@ func TestShortWindowsLeaveHalfOfTheBudgetToLongOnes(t *testing.T) {
 	w.what.Range++
 	next()
 	require.Greater(t, w.memory.Used(), w.memory.Size()/2)
+}
+
+// Once a series in the window has ended so long ago that only blocks list it, those are searched, and give the live series too.
+func TestAKeptWindowFollowsADelayedSeriesThatIsAlsoFoundInABlock(t *testing.T) {
+	const hour = 3_600_000
+	w := newWindowWorld(t, Repeated{Group: 1, Range: 72 * hour, Run: outline.Rising}, 1<<30)
+	w.write(start, 1, start, 1)
+	now := start
+	for ; now < start+48*hour; now += hour {
+		w.write(now, 0, now-300_000, float64(now-start))
+		w.sh.Forget(now - hour/2)
+		snapshotNow(t, w.sh)
+		compactNow(t, w.sh, now)
+	}
+	for end := now + hour; now < end; now += 30_000 {
+		w.write(now, 0, now-300_000, float64(now-start))
+		w.compare(now-20_000, 1, true, everything("red"))
+	}
+	require.Greater(t, w.shortened, w.read/3)
 }
