@@ -60,6 +60,7 @@ func (r *read) beginProbe(ctx context.Context) error {
 		return r.probe(ctx)
 	}
 	partitions := r.tenant.Layout.Partitions()
+	r.catalogAtProbe = r.cfg.Catalog.Version()
 	if r.putOff = r.prober.Begin(partitions); r.putOff.IsDecided() || !r.putOff.ExpectsMajorities(partitions) {
 		return r.awaitProbe(ctx, r.putOff)
 	}
@@ -75,7 +76,8 @@ func (r *read) probe(ctx context.Context) error {
 		return r.awaitProbe(ctx, r.prober.Begin(r.tenant.Layout.Partitions()))
 	}
 	err := r.awaitProbe(ctx, r.putOff)
-	if err == nil && r.mayHaveOldRetention() {
+	// The read has taken its keys of tags and its losses already, so it does not help if the catalog has caught up since.
+	if err == nil && (r.readIndexes.RetentionsVersion() > r.catalogAtProbe || r.mayHaveOldRetention()) {
 		return errOldRetention
 	}
 	return err

@@ -120,6 +120,21 @@ func TestASmallPanelHearsOfALoweredRetention(t *testing.T) {
 	})
 }
 
+func TestASmallPanelHearsOfNewTagsThatItsOwnNodeLearnsOfMeanwhile(t *testing.T) {
+	simulateHops(t, func(w world) {
+		const expr = `sum(up{env="prod"})`
+		require.Zero(w, sumOf(w.ask(expr)))
+		w.SetTagKeys("t", tenant.TagKeys{OfHosts: []string{"env"}})
+		info := model.FromStrings(model.MetricName, model.HostInfoMetric, model.HostInfoLabel, "1", model.HostTagPrefix+"env", "prod")
+		w.Write("t", model.Series{Labels: info, Points: []model.Point{{T: epoch, V: 1}}})
+		for _, n := range w.Nodes[1:] {
+			n.SyncCatalog()
+		}
+		time.AfterFunc(roundTrip/2, w.Nodes[0].SyncCatalog)
+		require.EqualValues(w, 1, sumOf(w.ask(expr)))
+	})
+}
+
 // One zone at a time is cut off, stalls, dies or lags, and so any replica may be the one that has not heard of a commit, as a
 // deposed leader has not. Each host counts up, so a sum below that of the acknowledged values lacks a point.
 func TestASmallPanelSeesEveryAcknowledgedPoint(t *testing.T) {

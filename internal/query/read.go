@@ -70,7 +70,10 @@ type read struct {
 	sureTime    int64
 	readIndexes *probe.Result
 	// putOff is the probe that will give the readIndexes, if the read has begun without waiting for it.
-	putOff   *probe.Result
+	putOff *probe.Result
+	// catalogAtProbe is the version that this node's catalog had then.
+	catalogAtProbe uint64
+
 	waits    *sharedWaits // nil unless several tenants are read
 	coverage Coverage
 	fetched  bool

@@ -227,13 +227,14 @@ func (c cache) Confirm(ctx context.Context) bool {
 	return c.Sync(ctx) == nil
 }
 
-// Version is 1 if the node has the retentions and restored losses of all the tenants that it knows, and otherwise 0.
+// Version is 1 if the node has the retentions, restored losses and keys of tags of all the tenants that it knows, and otherwise 0.
 func (c cache) Version() uint64 {
 	c.cluster.mu.Lock()
 	defer c.cluster.mu.Unlock()
 	for id, t := range c.tenants {
 		if now := c.cluster.tenants[id]; now != nil && t != nil &&
-			(now.Settings.RetentionDays != t.Settings.RetentionDays || now.Settings.RestoredLossAt != t.Settings.RestoredLossAt) {
+			(now.Settings.RetentionDays != t.Settings.RetentionDays || now.Settings.RestoredLossAt != t.Settings.RestoredLossAt ||
+				now.TagKeys.Len() != t.TagKeys.Len()) {
 			return 0
 		}
 	}
