@@ -327,3 +327,29 @@ func TestAKeptWindowFollowsADelayedSeriesThatIsAlsoFoundInABlock(t *testing.T) {
 	}
 	require.Greater(t, w.shortened, w.read/3)
 }
+
+// Series stay in memory for over an hour after their end, so only longer windows than the above have any that have left it.
+func TestAKeptWindowOfHoursOutlivesItsSeries(t *testing.T) {
+	const minute = 60_000
+	for seed := range *windowSeeds / 6 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 2))
+			w := newWindowWorld(t, Repeated{Group: 1, Range: 240 * minute, Run: outline.Rising}, 1<<30)
+			var isAway [8]bool
+			for now := start; now < start+720*minute; now += minute {
+				for host := range isAway {
+					if isAway[host] = isAway[host] != (host > 1 && rng.IntN(150) == 0); !isAway[host] {
+						w.write(now, host, now-int64(host%2)*5*minute, float64((now-start)%(300*minute)))
+					}
+				}
+				if rng.IntN(100) == 0 {
+					w.write(now, rng.IntN(len(isAway)), now-rng.Int64N(w.what.Range), 7)
+				}
+				w.upset(rng, now)
+				w.compare(now-20_000-rng.Int64N(20)/19*100*minute, 1+rng.IntN(3), true, everything("red"))
+			}
+			require.Greater(t, w.shortened, w.read/5)
+		})
+	}
+}
