@@ -1030,6 +1030,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V301: a series with its own value for a host's tag is renamed when the Agent stops adding that **(open)**](v301-a-series-own-value-beside-the-agents.md)
 - [V952: one short gap after a pause upset a pair's counts](v952-one-short-gap-after-a-pause.md)
 - [V953: a sum doubles for one flush as an Agent begins to add other tags **(open)**](v953-a-request-before-the-agents-sign.md)
+- [V1200: a rule's long window stopped following a series whose points come late](v1200-kept-window-of-a-delayed-series.md)
+- [V1201: a small panel could miss a host's new tags](v1201-small-panel-missed-new-tags.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
