@@ -148,6 +148,8 @@ For the aim of 2 s we also cut the time for which an overbooked node keeps a ref
 
 ## What is not met, or not measured
 
+[A later page](spare-capacity.md) traces the flood's refusals, and has longer runs of each row.
+
 | Aim | State |
 |---|---|
 | Waiting takes at most 10% of a node | Not met: 14 to 20% while all tenants were held. Outlooks, ticks and the composing of notices have no fixed budget. In health, heartbeats take 9 to 11% of the time used |
