@@ -166,3 +166,39 @@ func TestNoWakeUpIsLostWheneverItComes(t *testing.T) {
 		require.Zero(t, time.Since(began))
 	})
 }
+
+func TestAWakeUpDuringAStepEndsItsWaitOrPauseAtOnce(t *testing.T) {
+	for _, waits := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			began, ended, isWoken := time.Now(), make(chan time.Time), false
+			start(func(task *Task) Next {
+				if !isWoken {
+					isWoken = true
+					if task.Wake(new(Convoy)); !waits {
+						return Pause
+					}
+					assert.True(t, task.Wait(t.Context()))
+				}
+				ended <- time.Now()
+				return Done
+			})
+			require.Zero(t, (<-ended).Sub(began))
+		})
+	}
+}
+
+func TestATaskThatPausesAfterTheNapOfItsTripGoesOn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began, ended, hasPaused := time.Now(), make(chan time.Time), false
+		start(func(*Task) Next {
+			if !hasPaused {
+				hasPaused = true
+				time.Sleep(2 * nap)
+				return Pause
+			}
+			ended <- time.Now()
+			return Done
+		})
+		require.Equal(t, 2*nap, (<-ended).Sub(began))
+	})
+}
