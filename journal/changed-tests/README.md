@@ -74,6 +74,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The harness of CI](the-harness-of-ci.md)
 - [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The simulation's truth, before a recording group's first window](the-phase-of-a-group-that-has-yet-to-run.md)
+- [The tests that changed with the lane](the-tests-of-the-lane.md)
 - [The tests of a leap's trial, and of the grace for short stops](the-trial-of-a-leap.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
