@@ -221,6 +221,7 @@
 - [Which known limits of pages are faults?](what-is-left-of-pages.md)
 - [What the fixes of version 11 cost](what-the-fixes-of-version-11-cost.md)
 - [What may waiting cost the ruler, and who is told?](what-waiting-costs-the-ruler.md)
+- [Does Harborlight hold with a zone dark, now that its first bottlenecks are mended?](where-the-time-goes-again.md)
 - [Where does the time go when all of Harborlight runs on 24 machines?](where-the-time-goes.md)
 - [Who votes on the date](who-votes-on-the-date.md)
 - [Widening a tenant without moving data](widening.md)
