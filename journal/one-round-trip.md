@@ -27,6 +27,20 @@ The first version failed two old tests, and they were right.
 
 A node or a zone that goes dark costs the queries of the next 10 ms one hedge, of under 15 ms on fake time. It is then avoided until it answers. A large read used to wait up to 20 ms for a dark node's probe every time, and no longer does.
 
+## On real processes
+
+The seeded test has no real leaders, so a second reader tried it with a throwaway client. Three writers counted up, and each acknowledgement was followed at once by a query at about half of the nodes.
+Every five seconds or so one node was paused, killed, cut off wholly or in part, delayed, or had its disk stalled. Each row is one run of two minutes.
+
+| | Changes of leader seen | Complete answers | Of those, short | Marked | Failed, as at a dead node |
+|---|---|---|---|---|---|
+| Three nodes | 120 | 5,075 | 0 | 45 | 174 |
+| Six nodes | 97 | 11,951 | 0 | 195 | 242 |
+| Three nodes, built without the comparison with the read index | 145 | 4,434 | 292 | 98 | 101 |
+
+By the counters, which a kill resets, at least a third of the queries read ahead, and a tenth of those read again. The last row counts a short answer once for each writer that it lacks.
+Reading the code found [V1201](bugs/v1201-small-panel-missed-new-tags.md).
+
 ## Slow beside the others
 
 Our thresholds were made on an idle machine: a node had stalled after 8 ms, and was a suspect for three seconds after one answer of 25. At full size 1 to 4% of calls were hedged in health. With the zone dark it was 10%, which is the whole budget, so the slowest calls found none left.
