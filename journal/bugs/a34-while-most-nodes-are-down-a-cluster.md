@@ -28,6 +28,23 @@ Using the pager of the tenant `default` was weighed, but in a shared cluster tha
 
 Likewise a pager without a majority cannot tell whether the others have sent a due notification, or have taken a silence for it.
 
+## Why `init` does not demand the flag
+
+The plan was that `tidemark init` should refuse unless the nodes have `--alertmanager` or `--alertmanager none`, as it does for `--external-url`. But 0.4.0 documents clusters without it: `docs/security.md` lists what a new cluster needs,
+and the reference gives the flag the default "None". A script that follows those would fail at `init`, and it could not be mended for both releases, since 0.4.0 takes `none` for a bad URL.
+
+What is missing is an address, and those commands give none. So each way that keeps them working has to do without it, or to guess:
+
+| Way | Why not |
+|---|---|
+| Refuse only at a terminal | People follow the same manual, and automated clusters, which are the large ones, stay as they are |
+| Found the cluster, and exit with 3 from `init` or `status` | It breaks the same scripts one line later |
+| Refuse the first rule or pager in its place | Those are documented too, and the refusal reaches a team that cannot set the flag |
+| Page through the tenant `default`, or the only tenant with a pager | It guesses that this is the operator. In the second history a team is paged while its rules are on time |
+| Print a warning | It is no fix |
+
+So there is no fix that keeps those commands. The refusal is right for a release that may break them, after one in which `none` is accepted. The second reader's verdict on this: open.
+
 ## The marked test
 
 `TestSomebodyIsToldOfAnOutageWithoutAnAlertmanagerOfTheOperators`, in `internal/ruler`. `TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime` is the second history.
