@@ -137,7 +137,7 @@ func TestAnAlertWhoseSilenceEndsInAHoldWaitsOnlyForItsOwnDataAndNotForEver(t *te
 		w.load(`{name: g, interval: 1m, rules: [`+warnRule+`]}`, 0)
 		w.runTo(150)
 		w.fail("sender", true)
-		w.runTo(412)
+		w.runTo(412 + int(w.tenant.Settings.LatenessSeconds))
 		assert.Equal(t, []string{"a: Warn1 fires"}, p.told())
 		w.fail("all replicas", true)
 		w.runTo(420 + 3*3600)

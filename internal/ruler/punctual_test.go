@@ -80,7 +80,7 @@ func TestAnAlertThatNoLatePointCanUndoPagesWhenItsSilenceEnds(t *testing.T) {
 				w.fail("sender", true)
 				w.runTo(599)
 				assert.Empty(t, p.told())
-				w.runTo(612)
+				w.runTo(612 + int(w.tenant.Settings.LatenessSeconds))
 				assert.Equal(t, c.pages, len(p.told()) > 0)
 			})
 		})

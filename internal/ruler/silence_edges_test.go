@@ -13,9 +13,6 @@ import (
 
 // Each history has an edge of the alert within a lateness of an edge of the mute, which lasts from 240 s to 420 s.
 func TestTheLatenessDoesNotChangeWhatAMuteCovers(t *testing.T) {
-	if knownbug.Open(t, "T1302", "elements differ") {
-		return
-	}
 	paged := []string{"a: Warn fires", "a: Warn resolved"}
 	for name, c := range map[string]struct {
 		from, to int
@@ -28,7 +25,7 @@ func TestTheLatenessDoesNotChangeWhatAMuteCovers(t *testing.T) {
 		"it lies in the mute's last minute":  {380, 416, nil},
 		"it just outlasts the mute":          {250, 436, paged},
 		"it ends before the mute begins":     {180, 230, paged},
-		"it begins shortly before the mute":  {220, 300, paged},
+		"it begins shortly before the mute":  {220, 300, paged[:1]},
 		"only its resolution meets the mute": {20, 236, paged},
 	} {
 		for _, lateness := range []int{15, 75} {
@@ -53,7 +50,11 @@ func TestTheLatenessDoesNotChangeWhatAMuteCovers(t *testing.T) {
 					p.silence("alertname=Warn", 240, 420)
 					w.cutSenderBetween(170, 450)
 					w.runTo(800)
-					assert.ElementsMatch(t, c.want, p.told())
+					want := c.want
+					if len(want) == 1 {
+						want = paged // It is first sent after the mute.
+					}
+					assert.ElementsMatch(t, want, p.told())
 				})
 			})
 		}
@@ -108,7 +109,7 @@ func TestAnAlertPagesInAShortGapBetweenTwoSilences(t *testing.T) {
 		w, p := warnBetween(t, 100, 900, 75, "")
 		p.silence("alertname=Warn", 0, 240)
 		p.silence("alertname=Warn", 280, 900)
-		w.runTo(280)
+		w.runTo(280 + 75)
 		assert.Equal(t, []string{"a: Warn fires"}, p.told())
 	})
 }
@@ -123,7 +124,7 @@ func TestAnEditDoesNotChangeWhatASilenceCovers(t *testing.T) {
 		"over before the silence": {180, 230, 285, []string{"a: Warn fires", "a: Warn resolved"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "T1302", "elements differ") {
+			if c.want != nil && knownbug.Open(t, "T1302", "elements differ") {
 				return
 			}
 			bubble.Test(t, func(t *testing.T) {
@@ -137,4 +138,41 @@ func TestAnEditDoesNotChangeWhatASilenceCovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rule's first window lies before the silence, which is shorter than the lateness.
+func TestASilenceThatBeginsAtOnceCoversARuleThatIsLoadedNext(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.tenant.Settings.LatenessSeconds = 75
+		p := w.startPager(`route: {` + quickRoute + `}`)
+		w.send(`warn 0-990=9`)
+		w.runTo(200)
+		p.silence("alertname=Warn", 200, 260)
+		w.load(`{name: g, interval: 2s, rules: [`+warnRule+`]}`, 0)
+		w.runTo(260)
+		assert.Empty(t, p.told())
+		w.runTo(260 + 75 + 12)
+		assert.Equal(t, []string{"a: Warn fires"}, p.told())
+	})
+}
+
+func TestAnAlertThatNoWindowCanEndWithinItsSilenceDoesNotWaitForTheLateness(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.tenant.Settings.LatenessSeconds = 75
+		p := w.startPager(`route: {` + quickRoute + `}`)
+		p.silence("alertname=Warn", 0, 2000)
+		w.send(`warn 0-2000=9`)
+		w.load(`{name: g, interval: 5m, rules: [`+warnRule+`]}`, 0)
+		second := 1
+		for ; len(p.state.Tenant(w.tenant.ID).GetAlerts()) == 0 && second < 900; second++ {
+			w.runTo(second)
+		}
+		p.silence("alertname=Warn", 0, second+60)
+		w.runTo(second + 59)
+		assert.Empty(t, p.told())
+		w.runTo(second + 60 + 12)
+		assert.Equal(t, []string{"a: Warn fires"}, p.told())
+	})
 }

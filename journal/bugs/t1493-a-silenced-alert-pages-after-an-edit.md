@@ -2,7 +2,7 @@
 
 Area: Rules and the pager
 
-This is a part of [T1302](t1302-silences-were-off-by-the-lateness.md), which is open.
+This is a part of [T1302](t1302-silences-were-off-by-the-lateness.md), and was fixed with it.
 
 ## How it showed
 
@@ -14,4 +14,4 @@ By reading, the new group's record did not say that the alert had been left out,
 
 ## The test
 
-The case "wholly silenced" of `TestAnEditDoesNotChangeWhatASilenceCovers` in `internal/ruler` is marked as T1302.
+The case "wholly silenced" of `TestAnEditDoesNotChangeWhatASilenceCovers` in `internal/ruler` failed before that fix.

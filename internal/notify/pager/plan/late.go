@@ -209,25 +209,30 @@ func (v review) missedByFailure(ctx context.Context, a *Alert, due int64) bool {
 
 // mayPay reports whether a page that is owed may be sent now. A pager that is short of room does not keep it until its mute is over.
 func (v review) mayPay(ctx context.Context, a *Alert) bool {
-	return (v.crowded && !a.FiresAt(v.now)) || !v.isMuted(ctx, v.group, a, v.now)
+	return (v.crowded && !a.FiresAt(v.now)) || !v.isMutedNow(ctx, v.group, a)
 }
 
-// endedUnmuted reports whether the resolution of an alert has come late, and would not have been muted on time.
+// endedUnmuted reports whether an alert was not muted when it ended, though its resolution is. For an inhibition, that must be late.
 func (v review) endedUnmuted(ctx context.Context, a *Alert) bool {
 	if a.FiresAt(v.now) || len(a.Spells) == 0 {
 		return false
 	}
 	s := slices.MaxFunc(a.Spells, func(s, other *pagerstate.Spell) int { return cmp.Compare(s.EndsAt, other.EndsAt) })
 	there := v.onTime(a, s)
-	return endedLate(s) && !v.pastOf(ctx, v.group, a, s.EndsAt-1).mutedAt(there.to-1, there, s.Lateness)
+	return (endedLate(s) || v.InhibitedBy(ctx, a, v.now) == nil) && !v.pastOf(ctx, v.group, a, s.EndsAt-1).mutedAt(there.to-1, there, s.Lateness)
 }
 
-// putOff leaves a flush due if it would notify nobody only for an awaited alert, so that a short wait does not cost a whole group_interval.
+// putOff leaves a flush due if it would notify nobody only for an awaited alert, or for one whose data has yet to pass the end
+// of a mute, so that a short wait does not cost a whole group_interval.
 func (v review) putOff(n *Notification, told map[uint64]bool, due int64) bool {
 	awaits := slices.ContainsFunc(n.leftOut, (*pagerstate.LeftOut).GetAwaited)
-	if !awaits || v.now-due >= askAgainFor.Milliseconds() || v.reason(n, told) != notify.ReasonDoNotNotify {
+	pause := askAgainAfter
+	if n.unmutesSoon {
+		pause = time.Second
+	}
+	if (!n.unmutesSoon && (!awaits || v.now-due >= askAgainFor.Milliseconds())) || v.reason(n, told) != notify.ReasonDoNotNotify {
 		return false
 	}
-	v.planner.Postpone(n.Key, v.now, min(askAgainAfter, n.Group.Route.GroupInterval))
+	v.planner.Postpone(n.Key, v.now, min(pause, n.Group.Route.GroupInterval))
 	return !v.reached(v.planner.postponed[n.Key])
 }

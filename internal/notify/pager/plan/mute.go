@@ -17,11 +17,15 @@ import (
 )
 
 // SilencedBy returns the IDs of the silences that mute an alert at a time. As in package match, the caller must check ctx.
-func (v *View) SilencedBy(ctx context.Context, a *Alert, at int64) (ids []string) {
+func (v *View) SilencedBy(ctx context.Context, a *Alert, at int64) []string {
+	return v.silencesThat(ctx, a, func(s *pagerstate.Silence) bool { return s.StartsAt <= at && at < s.EndsAt })
+}
+
+func (v *View) silencesThat(ctx context.Context, a *Alert, inForce func(*pagerstate.Silence) bool) (ids []string) {
 	for _, s := range v.state.Silences {
 		// One that was expired by hand has its end in the future only if the date has been set back since.
 		void := s.EndsAt <= s.UpdatedAt && s.EndsAt > v.now
-		if !void && s.StartsAt <= at && at < s.EndsAt && v.planner.accepts(ctx, s, a) {
+		if !void && inForce(s) && v.planner.accepts(ctx, s, a) {
 			ids = append(ids, s.Id)
 		}
 	}
@@ -97,20 +101,14 @@ func (v *View) sourceKey(ctx context.Context, rule int, a *Alert) sourceKey {
 	return key
 }
 
-// isMuted reports whether anything keeps an alert of a group from being notified at a time.
-func (v *View) isMuted(ctx context.Context, g *Group, a *Alert, at int64) bool {
-	return ctx.Err() != nil || len(v.planner.config.MutedBy(g.Route, at)) > 0 ||
-		v.InhibitedBy(ctx, a, at) != nil || len(v.SilencedBy(ctx, a, at)) > 0
-}
-
 // noteMuted adds a muted alert to the plan's list, once, and only so many that finding the reasons costs little.
 func (w *planning) noteMuted(ctx context.Context, g *Group, a *Alert) {
 	const most = 100
 	if !a.FiresAt(w.now) || len(w.muted) == most || slices.Contains(w.muted, a) {
 		return
 	}
-	reason := fmt.Sprintf("muted by the time intervals %v", w.planner.config.MutedBy(g.Route, w.now))
-	if ids := w.SilencedBy(ctx, a, w.now); len(ids) > 0 {
+	reason := fmt.Sprintf("muted by the time intervals %v", w.intervalsOfFlush(g, a, w.now))
+	if ids := w.silencesOfFlush(ctx, a, w.now); len(ids) > 0 {
 		reason = "silenced by " + ids[0]
 	} else if source := w.InhibitedBy(ctx, a, w.now); source != nil {
 		reason = "inhibited by " + model.Labels(source.Labels).String()

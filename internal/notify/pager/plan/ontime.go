@@ -106,8 +106,10 @@ func (v *View) inhibitionOf(ctx context.Context, rule int, a *Alert) *inhibition
 // A past is all that may have muted one alert of a group since some time.
 type past struct {
 	*View
-	group       *Group
-	silenced    spans
+	group    *Group
+	silenced spans
+	// atOnce are those of the silences that go by the present as well.
+	atOnce      spans
 	inhibitions []*inhibition
 }
 
@@ -125,9 +127,12 @@ func (v *View) pastOf(ctx context.Context, g *Group, a *Alert, since int64) past
 	for _, s := range v.state.Silences {
 		if since < s.EndsAt && v.planner.accepts(ctx, s, a) {
 			p.silenced = append(p.silenced, span{s.StartsAt, s.EndsAt})
+			if countsAtOnce(s, a) {
+				p.atOnce = append(p.atOnce, span{s.StartsAt, s.EndsAt})
+			}
 		}
 	}
-	p.silenced = joined(p.silenced)
+	p.silenced, p.atOnce = joined(p.silenced), joined(p.atOnce)
 	return p
 }
 
@@ -143,5 +148,9 @@ func (p past) silencedAt(at int64) bool {
 // mutedAt reports whether a flush would have left out an alert that was there for a span. A silence
 // makes no difference after the alert's real end, which is a lateness before that of the span.
 func (p past) mutedAt(at int64, there span, lateness int64) bool {
-	return p.inhibitedAt(at) || p.silencedAt(min(at, there.to-lateness-1))
+	present := min(at, there.to-lateness-1)
+	if p.byArrival {
+		return p.inhibitedAt(at) || p.silencedAt(present)
+	}
+	return p.inhibitedAt(at) || p.silencedAt(at-lateness) || p.atOnce.overlap(span{at - lateness, present + 1})
 }

@@ -73,6 +73,8 @@ type Notification struct {
 	before, after *pagerstate.Record
 	// untoldEnd says that an alert has ended of which the integration would be told, if it took resolutions.
 	untoldEnd bool
+	// unmutesSoon says that an alert is left out only for a mute that is over, and whose end its data has yet to pass.
+	unmutesSoon bool
 	// leftOut is for the next record.
 	leftOut []*pagerstate.LeftOut
 	// untold and listedAt are for the record of a failure.
@@ -309,7 +311,7 @@ func (w *planning) doubtRefired(r *pagerstate.Record, due int64, members []*Aler
 // sort picks the alerts that a flush which was due at a time has to report as firing and as resolved.
 func (v review) sort(ctx context.Context, n *Notification, members []*Alert, told map[uint64]bool, due int64) {
 	for _, a := range members {
-		muted := v.isMuted(ctx, n.Group, a, v.now)
+		muted := v.isMutedByData(ctx, n, a, told[a.id])
 		if muted {
 			v.noteMuted(ctx, n.Group, a)
 		}
