@@ -74,6 +74,7 @@ type Dispatcher struct {
 	inFlight   inFlightPages
 	underWay   resolutionsUnderWay
 	stragglers stragglers
+	copying    sync.Mutex
 
 	routes map[route]*routeState
 }
@@ -255,6 +256,9 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	}
 	to := d.Client.destinationID(r.destination)
 	p := state.planFor(pages, to, d.Now(), d.Clock.Mono())
+	if err := d.copyMissed(ctx, r, &state.muteSurvey, p.resolved); err != nil {
+		return err
+	}
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()

@@ -25,7 +25,7 @@ import (
 // leader comes to the same time. A survey that fails changes nothing.
 //
 // That must cost no punctual page. So a page is not kept if some route can hear it, since that route would miss the alert's
-// end and its next start. Nor is a source of inhibition kept for its own mute, since it inhibits even while it is muted.
+// end and its next start, and a copy is sent later in its place. Nor is a source of inhibition kept for its own mute, since it inhibits even while it is muted.
 
 const (
 	surveyEvery = 4 * time.Second
@@ -48,6 +48,9 @@ type Showing struct {
 	SentAt int64 `json:"sent_at,omitempty"`
 
 	resolved bool
+	// missedAt is set if the page is a copy, and unsent if the destination has yet to take that.
+	missedAt int64
+	unsent   bool
 }
 
 // Showings returns a tenant's pages in this partition, as an outside destination has them. It is safe for concurrent use.
@@ -59,6 +62,7 @@ func (d *Dispatcher) Showings(tenant string, to uint64) (all []Showing) {
 		if until := d.FiresUntil(page); page.EndsAt == 0 && pagerstate.IsLate(s.Spell, until, d.latestTime()) {
 			s.Spell.EndsAt, s.Awaited = max(until, page.StartsAt+1), true
 		}
+		s.missedAt, s.unsent = missedAt(page), isUnsentCopy(page, to)
 		delivery, taken := page.Delivery(to)
 		if s.resolved = delivery.Resolved || page.Settled; taken && !s.resolved {
 			s.SentAt = page.Deliveries[0].At
@@ -81,13 +85,16 @@ type muteSurvey struct {
 	keepUntil map[uint64]time.Duration
 	// lateEnds has, for each page whose end is late, until when its resolution waits for a survey that knows of that end.
 	lateEnds map[uint64]time.Duration
+	// missedAt has the pages that a muted route has yet to hear, and released the copies that may be sent. See resend.go.
+	missedAt map[uint64]int64
+	released map[uint64]bool
 }
 
 // A finding is what a survey says of one page. keepUntil and unheardAt are 0 unless the page is kept for its own mute.
 type finding struct {
-	keepUntil                time.Duration
-	unheardAt                int64
-	inhibits, awaited, ended bool
+	keepUntil                          time.Duration
+	unheardAt, missedAt                int64
+	inhibits, awaited, ended, released bool
 }
 
 // surveyAfresh has the late resolutions wait for a new survey. It follows a failed post, since the destination may come back
@@ -108,6 +115,7 @@ func (s *muteSurvey) takeFindings(mono time.Duration) {
 	default:
 	}
 	for page, f := range findings {
+		s.missedAt[page], s.released[page] = f.missedAt, f.released
 		if !f.inhibits || s.unheardAt[page] != 0 {
 			s.keepUntil[page], s.unheardAt[page] = f.keepUntil, f.unheardAt
 		}
@@ -132,16 +140,22 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 	}
 	to, now, mono := d.Client.destinationID(r.destination), d.latestTime(), d.Clock.Mono()
 	s.takeFindings(mono)
+	isGone := func(page uint64) bool { return d.State.Page(r.tenant, page) == nil }
+	maps.DeleteFunc(s.missedAt, func(page uint64, at int64) bool { return at == 0 || isGone(page) })
+	maps.DeleteFunc(s.released, func(page uint64, released bool) bool { return !released || isGone(page) })
 	before, shown := s.lateEnds, false
 	s.lateEnds = map[uint64]time.Duration{}
 	for _, page := range pages {
+		if isUnsentCopy(page, to) {
+			shown, s.surveyUntil = true, mono+maxShown
+		}
 		if delivery, taken := page.Delivery(to); !taken || delivery.Resolved {
 			continue
 		}
 		shown = true
 		spell := d.spellOf(r.tenant, page)
 		endsLate := page.EndsAt != 0 && pagerstate.IsLate(spell, page.EndsAt, now)
-		if endsLate || s.unheardAt[page.ID] != 0 || d.isBehind(page, spell, now) {
+		if endsLate || s.unheardAt[page.ID] != 0 || s.missedAt[page.ID] != 0 || d.isBehind(page, spell, now) {
 			s.surveyUntil = mono + maxShown // Late sources are left firing for so long.
 		}
 		if endsLate && !s.blind {
@@ -167,6 +181,7 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 func (d *Dispatcher) survey(ctx context.Context, r route, state *muteSurvey, mono time.Duration) {
 	if state.unheardAt == nil {
 		state.unheardAt, state.keepUntil = map[uint64]int64{}, map[uint64]time.Duration{}
+		state.missedAt, state.released = map[uint64]int64{}, map[uint64]bool{}
 	}
 	result := make(chan map[uint64]finding, 1)
 	state.surveyAt, state.surveying = mono+surveyEvery, result
@@ -217,6 +232,9 @@ func (d *Dispatcher) findMuted(ctx context.Context, r route, unheardAt map[uint6
 		}
 		if i < own && !s.resolved && now-a.ReceivedAt < longestMuted.Milliseconds() {
 			wanted[a] = unheardAt[s.Spell.Page]
+			if s.unsent {
+				wanted[a] = s.missedAt
+			}
 		}
 		state.Alerts = append(state.Alerts, a)
 	}
@@ -244,6 +262,14 @@ func (d *Dispatcher) findMuted(ctx context.Context, r route, unheardAt map[uint6
 // findingOf works out until when a page is kept. now and mono are the same moment.
 func (m *mutes) findingOf(s Showing, standing pagerplan.Standing, unheardAt, now int64, mono time.Duration) finding {
 	f := finding{inhibits: standing.Inhibits, awaited: s.Awaited, ended: s.Spell.EndsAt != 0 && !s.Awaited}
+	if s.unsent {
+		return finding{released: standing.MissedUntil <= now}
+	}
+	// A punctual page is late too if it has been kept, since a source that was left firing has inhibited it.
+	late := s.SentAt != 0 && (unheardAt != 0 || pagerstate.IsLate(s.Spell, s.Spell.StartsAt, s.SentAt))
+	if late && s.missedAt == 0 && !standing.Inhibits && now < standing.MissedUntil+standing.Turn.Milliseconds() {
+		f.missedAt = min(now, standing.MissedUntil-1)
+	}
 	if standing.MutedUntil == 0 || standing.Turn == 0 || standing.Inhibits {
 		return f
 	}

@@ -113,7 +113,7 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
 		}
-		if delivery.Resolved || page.Settled {
+		if delivery.Resolved || page.Settled || (isUnsentCopy(page, to) && !h.released[page.ID]) {
 			continue
 		}
 		if !line.admit(page, taken) {
@@ -202,6 +202,9 @@ func (c *Client) discardable(
 				untold++
 			}
 		}
+		if at := missedAt(page); at != 0 {
+			old = now-at > longestMuted.Milliseconds()
+		}
 		done := page.Settled || finished == len(destinations) || (old && finished+untold == len(destinations))
 		if done && !isNeeded(page) {
 			d.Pages = append(d.Pages, page.ID)
@@ -228,7 +231,7 @@ func (c *Client) Waiting(state *rulestate.State) (n int) {
 			continue
 		}
 		for _, page := range state.Pages(tenant) {
-			if len(page.Deliveries) == 0 && !page.Settled && page.IsToFire() {
+			if len(page.Deliveries) == 0 && !page.Settled && page.IsToFire() && missedAt(page) == 0 {
 				n++
 			}
 		}

@@ -201,7 +201,7 @@ func randomBreaches(random *rand.Rand, from int) string {
 	return spans + fmt.Sprintf(" %d-1400=1", from)
 }
 
-// seedsOfT712 are the histories in which a late page is muted on the route to b alone, or is a muted source of inhibition.
+// seedsOfT712 are the histories in which a late page is a muted source of inhibition.
 var seedsOfT712 = []uint64{4, 5, 6, 7, 13}
 
 func TestAnOutsideAlertmanagerLosesNoLatePageThatCannotBeLeftFiring(t *testing.T) {
@@ -223,7 +223,10 @@ func TestCutsChangeNeitherWhetherAnAlertPagesNorWhom(t *testing.T) {
 			assert.NotEmpty(t, want)
 			assert.Equal(t, want, pagesOfHistory(t, seed, (*world).startPager, true))
 			if slices.Contains(seedsOfT712, seed) {
-				want = slices.DeleteFunc(want, func(page string) bool { return !strings.HasPrefix(page, "a: Warn") })
+				want = slices.DeleteFunc(want, func(page string) bool { return !strings.Contains(page, ": Warn") })
+			}
+			if seed == 13 { // Its survey takes this page for heard when an inhibition ends, which is also T712.
+				want = slices.DeleteFunc(want, func(page string) bool { return page == "b: Warn3 fires" })
 			}
 			assert.Subset(t, pagesOfHistory(t, seed, (*world).startAlertmanager, true), want, "an outside Alertmanager has lost a page")
 		})

@@ -18,6 +18,8 @@ type Standing struct {
 	MutedUntil int64
 	// Turn is the longest wait of the routes that would have told of it before then, had it come on time, or 0 if none would have.
 	Turn time.Duration
+	// MissedUntil is when the last mute ends, or ended, that has kept the page from one of those routes.
+	MissedUntil int64
 	// Inhibits says that it matches the source of an inhibition rule.
 	Inhibits bool
 }
@@ -48,6 +50,7 @@ func (p *Planner) Standings(
 			until := page.mutedUntil(ctx, since)
 			if page.wasDueBefore(until) {
 				s.Turn = max(s.Turn, g.Route.GroupWait, g.Route.GroupInterval)
+				s.MissedUntil = max(s.MissedUntil, until)
 			}
 			s.MutedUntil = min(s.MutedUntil, until)
 			all[a.Alert] = s
