@@ -18,6 +18,12 @@ The late resolution can be put off until the silence has ended. Alertmanager the
 
 Both are by reasoning.
 
+## What a reading of the dispatcher adds
+
+Nothing of this is built or run. A page that is over would have to wait for a survey before it is first sent, and the alert's next page waits behind it. So the wait must end at once if such a page is queued.
+`Standing.Turn` of 0 is not enough to drop a page, since that is also so for one that was shorter than `group_wait`. Alertmanager shows only its present configuration, so an edit since the alert's time would lose a true page. That is why the page must be listed.
+A resolution that is put off leaves the alert firing when the silence ends, so it pages again if `repeat_interval` has passed. It may be put off only for a shorter silence.
+
 ## The test
 
 `TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatIsOver` in `internal/ruler` is marked as expected to fail.

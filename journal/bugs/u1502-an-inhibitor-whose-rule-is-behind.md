@@ -13,3 +13,5 @@ Just after a cut, a true warning can page while the rule of a critical alert tha
 ## The fix that is left to build
 
 The stored points tell the two histories of T711 apart here. The pager can hold a target of an inhibition rule while a group that may give its source is behind the tenant's watermark. That wait ends as the group catches up, and a silent site does not start it. This is by reasoning.
+
+The pager's plan asks only about spells that it has, and here the source has none yet. It would need a question by the rule's name, to all the tenant's partitions, for each new target. Nothing of this is built.
