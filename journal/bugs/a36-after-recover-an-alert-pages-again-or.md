@@ -34,6 +34,8 @@ Two other ways were weighed. The pager could end an alert that is no longer repe
 The recovered leader could send a list of all that it has, but that needs a new kind of entry, and the leader does not know which tenants it has lost.
 
 `TestAPagerEndsOnlyTheSpellsThatAResetPartitionDoesNotReopen` in `internal/ruler` plays six histories, each with late senders, failing queries, a failing log and a pager that is down.
+One run with a real node reset one of two partitions. Of the 16 alerts of the tenant that kept its pager, 5 were resolved after 70 s and all after 140 s, and none paged again. It had no control without the fix.
+A pager whose own partition is reset forgets its alerts, and so resolves only those that their rules tell it of again. The three other tenants of that run heard 2 or 3 resolutions each in those 140 s, which fits that.
 A rule that fails for good keeps its old alerts firing until they lapse, as it would have without the recovery.
 
 ## Two histories
