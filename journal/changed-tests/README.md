@@ -43,6 +43,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
 - [Listed containers, and dark ways to a node](listed-containers-and-dark-ways.md)
 - [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
+- [Mutes by the time of a punctual alert's data](mutes-by-the-time-of-the-data.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
