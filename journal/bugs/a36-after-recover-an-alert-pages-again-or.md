@@ -8,7 +8,7 @@ Harm: False pages
 
 ## Known issue
 
-After `recover`, an alert ends and pages again, or restarts its `for`. At an outside Alertmanager, one whose points were all lost in a `--reset` is not resolved, and lapses after six hours.
+After `recover`, an alert ends and pages again, or restarts its `for`. At an outside Alertmanager, one whose points were all lost in a `--reset` is not resolved, and lapses after six hours. A pager whose own partition is reset forgets its alerts, and may never resolve them.
 
 ## How it showed
 
