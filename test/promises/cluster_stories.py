@@ -176,8 +176,9 @@ def slow_machine(run: Run) -> None:
             sh("taskset", "-apc", core, str(slow.process.pid))
 
             def is_slow(node: Node = slow) -> bool:
-                weight = node.call("GET", "/-/weight")
-                return weight.ok and weight.text.strip() != "100%"
+                weight = node.call("GET", "/-/weight")  # That falls for a node that is only busy, too.
+                measured = "\ntidemark_weight 0." in node.call("GET", "/metrics").text
+                return measured and weight.ok and weight.text.strip() != "100%"
             run.claim("O17", until(is_slow, 60), "the node was found to be slow")
             time.sleep(20)
             other = run.rng.choice([n for n in c.nodes if n is not slow])
