@@ -10,4 +10,5 @@ All are in `internal/ruler`, and follow from [T1302](../bugs/t1302-silences-were
 
 ## The second reader's verdict
 
-Open.
+The changes stand, by reading the old and the new tests. At each old deadline the data had not reached the mute's end, so an alert that ends within the mute and one that outlasts it left the same evidence, and the old tests demanded a page for both.
+Each deadline has moved by exactly the lateness, and no check for a page within a mute was dropped. The price is real: a true page that follows a silence is a lateness later.
