@@ -5,7 +5,8 @@ Date: 2027-01-10. Status: current.
 Area: Checking the fixes
 
 A second reader, who had written neither [the lane](the-lane.md) nor [resting connections](resting-connections.md), read both and ran them on real processes, with seeds that had not been used. The machine's 32 cores had a load of 30 to 320.
-No point was lost, doubled or given to another tenant, no request hung, and no page was false. One promise broke: L6, by [V900](bugs/v900-resting-connections-all-woke-at-once.md), which is fixed. Every run of a checker is below, and none was repeated.
+No point was lost, doubled or given to another tenant, no request hung, and no page was false. L6 broke by [V900](bugs/v900-resting-connections-all-woke-at-once.md), which is fixed.
+A batch of runs with forced sweeps missed the promises of time on a machine that we had overloaded. Every run of a checker is below, and none was repeated after a failure.
 
 ## The second checker
 
@@ -37,6 +38,19 @@ Each is `tidemark-lab verify --seed SEED --series 20000`. We did not read the la
 | 280b95df+ | 71911 | `--duration 2m --items --varied` | 1,527,840 | 140 | Kept |
 | 6fb3b5d2 | 71914 | `--duration 2m --speed 1 --prometheus bin/prometheus --faults kill,pause,isolate,restart` | 447,800 | 27 | Kept. It got only to `isolate` and `restart` |
 
+## Forced sweeps, which failed
+
+We tried to add two runs to CI in which nodes always sweep, and the lane's counter must move: `intake-paused` with seed 1, and a minute of mixed faults over TLS with seed 31. A first run of each was ended early, to free the machine.
+We then started twenty of each within 40 s, on 18 shared cores and at low priority. That was our mistake: the machine's load rose from 30 to over 400.
+
+| Run | Passed | Failed | Ended by us, unjudged |
+|---|---|---|---|
+| `intake-paused` | 5 | 1 | 14 |
+| The mix over TLS | 3 | 17 | 0 |
+
+Sixteen broke `not-visible` and nine `writes-stalled`, and none any other check. The cases that we read were queries refused with "more work than it can do in time", and writes that met the sender's 2 s.
+That looks like starvation, but **it is not shown**, since no run without forced sweeps went beside them. They were not repeated, and are not in CI. The next step is four at a time, each beside such a control.
+
 ## Odd requests
 
 A throw-away client kept 300 to 1,300 connections, each of which wrote for six tenants. A token was replaced and revoked every two seconds, and the load fell for a quarter of the run, so that sweeps stopped and began again.
@@ -52,6 +66,8 @@ It checked each answer against its request. At the end it read every point, each
 | 280b95df+ | Three, with limits on series and points, and 11 reshardings. One gets SIGTERM | 63,057 | 38,558 at the other two | Right. 15 requests lost their connections, of which the first four were at the stop |
 
 Beside the third, a real Prometheus wrote in both versions of remote write. All its 41,661 samples came back, in each tenant. An earlier run of that gave the same for 48,744, before our own client crashed, as it did in one run of the next section.
+
+In twelve rounds with forced sweeps, 60 senders hung up on writes at a paused node, their points were stored at another, and the series were deleted. None came back when the node woke. We did not check how many of those writes it took by the lane.
 
 ## Watermarks
 
