@@ -18,8 +18,9 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// requestBytes is the size at which a request is sent, before compression.
-const requestBytes = 2 << 20
+// A request is sent once it has requestBytes before compression, or requestSeries. A node needs hundreds of bytes for each
+// series, however few its points, and keeps such buffers for a while after the request.
+const requestBytes, requestSeries = 2 << 20, 4096
 
 // memoryPatience is well over the time in which restored series with recent points fall idle, and make room for more.
 const memoryPatience = time.Hour
@@ -112,7 +113,7 @@ func (s *sender) retains(t int64) bool {
 }
 
 func (s *sender) flushIfFull(ctx context.Context) error {
-	if s.request.Size() < requestBytes {
+	if s.request.Size() < requestBytes && s.request.Series() < requestSeries {
 		return nil
 	} else if s.mayPutOff {
 		return errPutOff

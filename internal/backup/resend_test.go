@@ -1,18 +1,23 @@
 package backup
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // A refusingCluster answers 503 until some time.
@@ -45,4 +50,36 @@ func TestARestoreWaitsUntilEarlierSeriesHaveLeftMemory(t *testing.T) {
 			require.Positive(t, told)
 		})
 	}
+}
+
+// A countingCluster notes how many series each request has.
+type countingCluster struct {
+	t      *testing.T
+	series []int
+}
+
+func (c *countingCluster) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(r.Body)
+	require.NoError(c.t, err)
+	plain, err := snappy.Decode(nil, body)
+	require.NoError(c.t, err)
+	var request prompb.WriteRequest
+	require.NoError(c.t, request.Unmarshal(plain))
+	c.series = append(c.series, len(request.Timeseries))
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+}
+
+// Bytes alone would let all of these into one request, and a few such requests fill a small node (U200).
+func TestARestoreSendsShortSeriesAFewThousandAtATime(t *testing.T) {
+	const series = 30_000
+	cluster := &countingCluster{t: t}
+	s := sender{to: client.Cluster{URL: "http://cluster", Transport: cluster}, lost: new(client.LostBlocks), expired: math.MinInt64, reach: reach{asked: time.Now()}}
+	for i := range series {
+		labels := model.AppendLabel(nil, []byte(model.MetricName), fmt.Appendf(nil, "m%d", i))
+		require.NoError(t, s.add(t.Context(), labels, &shard.Samples{T: []int64{time.Now().UnixMilli()}, V: []float64{1}}))
+	}
+	require.NoError(t, s.flush(t.Context()))
+	require.EqualValues(t, series, s.receipt.Stored)
+	require.LessOrEqual(t, slices.Max(cluster.series), 5000)
+	require.LessOrEqual(t, len(cluster.series), 8)
 }

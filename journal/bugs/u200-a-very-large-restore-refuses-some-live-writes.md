@@ -20,6 +20,21 @@ Our first account blamed the lists of `shard.findForgotten`. Profiles of the hea
 |---|---|---|
 | The restore took its half of the pool for writes. Its own buffers then shrank that pool below what it held, and live writes had no share | Backfill counts against them for half of the pool at most. `TestBackfillLeavesRoomForLiveWritesInAPoolThatShrinks` | With three days: 33 of about 4,000, all for this. No later run had one |
 | Sealing listed up to 262,144 series, in 46 MB | A node under 1 GiB cuts a period, and bounds a merge, at one new series for each 4 KiB of its memory | With eight days: 481 in eight minutes before, and 11 of about 7,300 in ten minutes after |
-| The restore's requests held about 40 MB of buffers, where the pool for writes has 25 MiB | None yet. Smaller requests for a small node would do | Those 11, by a profile at the first |
+| The restore's requests held about 40 MB of buffers, where the pool for writes has 25 MiB | A request has about 4,096 series at most. `TestARestoreSendsShortSeriesAFewThousandAtATime` | Those 11, by a profile at the first. Eight days have not been run since, so the bug stays open |
 
 In both runs with eight days the restore itself gave up, after 14 of 16 partitions, since a leader kept refusing it for overload. Whether it does so on a quiet machine was not tried.
+
+## The second fix had a cost
+
+With 100,000 series a day the test then failed once in CI, at 120 of 128 MiB. A partition's 37,500 series had been sealed only after the restore. With the lower bound they were sealed during it, and a node ran one build for every eight cores, and one more, whatever its memory. A profile showed 23 MB in a single build, about 700 bytes a series where we had assumed 250. So 32 cores could ask for 115 MB.
+
+A node now runs one build for each 512 MiB at most (`TestANodeBuildsNoMoreBlocksAtOnceThanItsMemoryHolds`). Our first guess was the requests alone, and smaller ones left the peak where it was. Each row is one restore of the test's 600,000 series on two busy cores, with `tidemark_memory_used_bytes` read every 150 ms or so:
+
+| `GOMAXPROCS` | Program | Peak, MiB | Live writes refused for memory | Restore |
+|---|---|---|---|---|
+| 8 | 0571d6ba | 101 | 0 | 44 s |
+| 8 | Smaller requests | 102 | 0 | 48 s |
+| 32 | 0571d6ba | 142 | 3 | 37 s |
+| 32 | Smaller requests, and one build | 102 | 0 | 29 s |
+
+Refusals begin at 115 MiB.

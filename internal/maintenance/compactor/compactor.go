@@ -47,6 +47,8 @@ const (
 	// Building blocks takes processor time, so there is one such job for every few cores. The others mostly wait.
 	coresPerBuild = 8
 	maxTransfers  = 4
+	// A build of many new series holds about 700 bytes for each, which is a sixth of the memory of a node up to 1 GiB.
+	memoryPerBuild = 512 << 20
 )
 
 // Config configures a Compactor.
@@ -58,6 +60,8 @@ type Config struct {
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Memory is the node's.
+	Memory int64
 }
 
 // A Compactor runs at most one job at a time for each replica.
@@ -108,7 +112,7 @@ func (c *Compactor) Run(ctx context.Context) error {
 		workers.Go(func() { c.renewClaim(ctx) })
 	}
 	replicas := map[*partition.Replica]*replica{}
-	builds := pool{workers: &workers, size: int32(1 + runtime.GOMAXPROCS(0)/coresPerBuild)}
+	builds := pool{workers: &workers, size: mostBuilds(runtime.GOMAXPROCS(0), c.cfg.Memory)}
 	transfers := pool{workers: &workers, size: maxTransfers}
 	for clock.Sleep(ctx, tick) {
 		var toBuild, toTransfer []func()
@@ -126,6 +130,11 @@ func (c *Compactor) Run(ctx context.Context) error {
 		transfers.replace(toTransfer)
 	}
 	return nil
+}
+
+// mostBuilds is how many blocks a node builds at once.
+func mostBuilds(cores int, memory int64) int32 {
+	return int32(min(int64(1+cores/coresPerBuild), max(1, memory/memoryPerBuild)))
 }
 
 func (c *Compactor) renewClaim(ctx context.Context) {

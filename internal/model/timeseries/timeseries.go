@@ -28,6 +28,7 @@ type List struct {
 	labels, points []byte
 	message        []byte
 	count          int64
+	ended          int
 }
 
 // Begin starts another series. One that gets no point is left out.
@@ -68,6 +69,9 @@ func (l *List) AddHistogram(t int64, h *histogram.FloatHistogram) {
 // Points counts those that Take would return.
 func (l *List) Points() int64 { return l.count }
 
+// Series counts those that Take would return, but for the current one.
+func (l *List) Series() int { return l.ended }
+
 // Size is about the length of what Take would return.
 func (l *List) Size() int { return len(l.encoded) + len(l.points) }
 
@@ -76,7 +80,7 @@ func (l *List) Size() int { return len(l.encoded) + len(l.points) }
 func (l *List) Take() []byte {
 	l.endSeries()
 	encoded := l.encoded
-	l.encoded, l.count = l.encoded[:0], 0
+	l.encoded, l.count, l.ended = l.encoded[:0], 0, 0
 	return encoded
 }
 
@@ -86,6 +90,7 @@ func (l *List) endSeries() {
 		l.encoded = protowire.AppendVarint(l.encoded, uint64(len(l.labels)+len(l.points)))
 		l.encoded = append(append(l.encoded, l.labels...), l.points...)
 		l.points = l.points[:0]
+		l.ended++
 	}
 }
 

@@ -50,7 +50,7 @@ type Policy struct {
 	Memory int64
 }
 
-// MostNewSeries is MaxNewSeries for the node. A listed series takes about 250 bytes, and a few builds may run at once.
+// MostNewSeries is MaxNewSeries for the node. A build takes up to 700 bytes for each, and a small node runs one at a time.
 func (p Policy) MostNewSeries() uint64 {
 	const memoryPerSeries = 4 << 10
 	if p.Memory == 0 {
