@@ -36,7 +36,11 @@ type tally struct {
 const maxSeriesOfAHost = 20_000
 
 // isBelieved reports whether the source's senders have moved, or all but one host have, whose silence is its own page.
-func (t tally) isBelieved() bool { return t.HasMoved() || (t.Hosts != nil && !t.Hosts.areSeveral()) }
+// The intakes have found several hosts there. So if no series has left, only a host label or `up` can show that one is left.
+func (t tally) isBelieved() bool {
+	isOneHost := t.Hosts != nil && !t.Hosts.areSeveral() && (t.Silent < t.Series || !t.Hosts.couldBeLookalikes())
+	return t.HasMoved() || isOneHost
+}
 
 func tallyOf(ctx context.Context, replica Replica, silence watermark.Silence) (_ tally, isCounted bool) {
 	counted := replica.Watermark().TallyOf(silence)

@@ -8,9 +8,9 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// This file tells whether the series that a node's address has been left with are one host's. Some series are one host's if each has a host label and those are equal.
-// Otherwise they need one name in `instance`, no job with two targets that have `up`, and exactly one system exporter if
-// there are several ports. Anything else is several hosts.
+// This file tells whether the series that a node's address has been left with are one host's. No label that names a machine
+// may have two values. That is enough if each series has a host label. Otherwise they need a name in `instance`, no job
+// with two series of `up`, and exactly one system exporter if there are several ports. Anything else is several hosts.
 
 // maxJobs is the most that one host is taken to have.
 const maxJobs = 64
@@ -42,9 +42,11 @@ type hosts struct {
 	Named    sole `json:"named,omitempty"`
 	Name     sole `json:"name,omitempty"`
 	Instance sole `json:"instance,omitempty"`
+	// Names has, for each way of naming a machine, the name in those that have one.
+	Names [namings]sole `json:"names"`
 	// System is the instance of those that are a system exporter's.
 	System sole `json:"system,omitempty"`
-	// Jobs has each job that has `up`, with its instance and pod.
+	// Jobs has each job that has `up`, with all the labels of that, which are its target's.
 	Jobs [][2]sole `json:"jobs,omitempty"`
 }
 
@@ -54,17 +56,25 @@ func (h *hosts) add(labels model.Labels) {
 	if names.hasLabel() {
 		own.Named = own.Host
 	}
+	for way, name := range names {
+		if name != nil {
+			own.Names[way] = soleOf(name)
+		}
+	}
 	if systemExporterOf(labels) != "" {
 		own.System = own.Instance
 	}
 	if string(labels.Get(model.MetricName)) == "up" {
-		own.Jobs = [][2]sole{{soleOf(labels.Get("job")), soleOf(slices.Concat(instance, labels.Get("pod")))}}
+		own.Jobs = [][2]sole{{soleOf(labels.Get("job")), soleOf(labels)}}
 	}
 	h.merge(own)
 }
 
 func (h *hosts) merge(other hosts) {
 	h.Host, h.Named, h.Name = h.Host.with(other.Host), h.Named.with(other.Named), h.Name.with(other.Name)
+	for way, name := range other.Names {
+		h.Names[way] = h.Names[way].with(name)
+	}
 	h.Instance, h.System = h.Instance.with(other.Instance), h.System.with(other.System)
 	for _, job := range other.Jobs {
 		switch i := slices.IndexFunc(h.Jobs, func(known [2]sole) bool { return known[0] == job[0] }); {
@@ -81,10 +91,10 @@ func (h *hosts) merge(other hosts) {
 // areSeveral is false for no series at all.
 func (h *hosts) areSeveral() bool {
 	switch {
+	case h.isFinal():
+		return true
 	case h.Host != mixed:
 		return false
-	case h.Named == mixed || h.Name == mixed:
-		return true
 	case h.Instance == mixed && (h.System == 0 || h.System == mixed):
 		return true
 	}
@@ -92,4 +102,9 @@ func (h *hosts) areSeveral() bool {
 }
 
 // isFinal reports whether no further series could make them one host's.
-func (h *hosts) isFinal() bool { return h.Host == mixed && (h.Named == mixed || h.Name == mixed) }
+func (h *hosts) isFinal() bool {
+	return slices.Contains(h.Names[:], mixed) || (h.Host == mixed && (h.Named == mixed || h.Name == mixed))
+}
+
+// couldBeLookalikes reports whether machines of one name might differ in a label that has not been compared.
+func (h *hosts) couldBeLookalikes() bool { return h.Host <= mixed && len(h.Jobs) == 0 }

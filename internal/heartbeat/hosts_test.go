@@ -27,6 +27,9 @@ func TestWhichSeriesAreOneHosts(t *testing.T) {
 		"and two system exporters":    {[][]string{system("a:9100"), system("a:9101")}, true},
 		"one job twice":               {[][]string{up("app", "a:80"), up("app", "a:81"), system("a:9100")}, true},
 		"two hosts behind one target": {[][]string{{"host", "a", "instance", "g:80"}, {"host", "b", "instance", "g:80"}, {"instance", "g:80"}}, true},
+		"one name, with two agents":   {[][]string{append(up("node", "a:80"), "agent", "1"), append(up("node", "a:80"), "agent", "2")}, true},
+		"a scraper's host label":      {[][]string{{"host", "g", "instance", "a:80"}, {"host", "g", "instance", "b:80"}}, true},
+		"a virtual host on two nodes": {[][]string{{"host", "www", "k8s_node_name", "a"}, {"host", "www", "k8s_node_name", "b"}}, true},
 		"no name":                     {[][]string{{"pod", "1"}}, true},
 	} {
 		reversed := slices.Clone(test.series)

@@ -58,9 +58,10 @@ func (s *State) Silences(silences []Silence) []Silence {
 
 // hostsSince waits until a node is at the source's address. A wiped one leaves the cluster, and may
 // yet be replaced. It also leaves a tenant's channels the time to connect again.
+// A source that had only one host is awaited for another reason, such as that most tenants have stopped with it.
 func (s *State) hostsSince(c *source) int64 {
 	isAnotherNode := func(other *source) bool { return other != c && other.isNode() }
-	if s.version < versionLastHosts || !c.isNode() || !slices.ContainsFunc(c.team.sources, isAnotherNode) {
+	if s.version < versionLastHosts || !c.isNode() || !c.hasSeveralHosts() || !slices.ContainsFunc(c.team.sources, isAnotherNode) {
 		return 0
 	}
 	serves := func(in Intake) bool { // The last wait counts from a recent failure, which must not be before the node came.

@@ -15,7 +15,7 @@ The simulation shows that. The outside runs were not traced again.
 
 If a tenant writes to several nodes, the census of a silent address also reads the labels of the series that are left there. If those are one host's, its silence is its own page, a retry horizon after the node is back. It needs cluster version 11.
 
-Our first fix did not ask whether a node was at the address. A wiped node leaves the cluster, so its one live host was given up on. One fresh seed in 200 found that.
+Our first fix did not ask whether a node was at the address. A wiped node leaves the cluster, so its one live host was given up on. One fresh seed in 200 found that. It also [took several hosts for one](v1250-several-hosts-at-a-node-were-taken-for-one.md).
 
 Two hosts that are left look like a site that is cut off, and still get the notice.
 

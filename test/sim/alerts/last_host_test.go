@@ -1,0 +1,55 @@
+//go:build slow
+
+package alerts
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Four hosts write to the first node, and two to the second. Each calls its exporter by the same name, and only a label
+// of its own tells it apart. A loopback address makes `host` such a label, which names no machine.
+func TestHostsOfOneNameAreAwaitedWhenTheirWayToOneOfTwoNodesIsCut(t *testing.T) {
+	eachOf(t, map[string]bool{"with up": true, "without": false}, func(t *testing.T, hasUp bool) {
+		playOutage(t, 3, 0, unwatched, true, likePrometheus, func(w *world) {
+			team := w.newTenant("a", tenant.Defaults())
+			w.announceTenant(team)
+			w.teams = append(w.teams, team)
+			for i := range 6 {
+				a := settleAt(team.newAgent(fmt.Sprint("127.0.1.", i)), w.nodes[i/4])
+				a.cores = []model.Labels{model.FromStrings("__name__", "load", "core", "0", "host", a.host, "instance", "exporter:9100")}
+				if hasUp {
+					a.others = []model.Labels{model.FromStrings("__name__", "up", "host", a.host, "instance", "exporter:9100")}
+				}
+				a.slow, team.agents = false, append(team.agents, a)
+			}
+			w.Pass(3 * time.Minute)
+			requireCutAwaited(w, team.agents[:4])
+		})
+	})
+}
+
+// Every tenant has one host, but the first has a second, which writes to another node and is not cut off.
+func TestTheOneHostAtANodeIsAwaitedWhenMostTenantsStopWithIt(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 0, unwatched, true, likePrometheus, func(w *world) {
+		var cut []*agent
+		for i := range 6 {
+			settings := tenant.Defaults()
+			settings.Partitions = 1
+			team := w.newTenant(fmt.Sprintf("%c", 'a'+i), settings)
+			w.announceTenant(team)
+			w.teams = append(w.teams, team)
+			team.agents = []*agent{settleAt(team.newAgent(team.id+"0"), w.nodes[0])}
+			team.agents[0].slow, cut = false, append(cut, team.agents[0])
+		}
+		other := settleAt(w.teams[0].newAgent("a1"), w.nodes[1])
+		other.slow, w.teams[0].agents = false, append(w.teams[0].agents, other)
+		w.Pass(3 * time.Minute)
+		requireCutAwaited(w, cut)
+	})
+}
