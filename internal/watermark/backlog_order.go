@@ -1,11 +1,13 @@
 package watermark
 
+import "slices"
+
 // A backlog may come in any order. A restarted vmagent or Collector sends the requests that it was retrying last, and those
 // are its oldest. So the points that have come do not show how far it has got.
 //
 // Invariant: while a sender delivers points from an outage, the watermark stays where that outage stopped it. The hold
 // of each such request begins there, and passes that on to the next. A sender that is always late holds no longer than
-// its points are from before the outage's end.
+// its points are from before the outage's end. If the date is ahead, new points seem to be so too: see mayBeByWrongDate.
 
 // keptBack is the time of an outage, in which a sender may have kept its points back.
 type keptBack struct {
@@ -18,7 +20,7 @@ type keptBack struct {
 func (s *State) outageBehind(h *Hold) keptBack {
 	earliest := keptBack{from: unlimited()}
 	isOldBacklog := h.Kind == Backlog && h.Reason != HoldQueue && h.Seen-h.From >= max(h.Lateness, h.Horizon/2)
-	if s.version < versionUnorderedBacklogs || !isOldBacklog {
+	if s.version < versionUnorderedBacklogs || !isOldBacklog || s.mayBeByWrongDate(h) {
 		return earliest
 	}
 	consider := func(from ceiling, end int64) {
@@ -49,4 +51,12 @@ func (s *State) outageBehind(h *Hold) keptBack {
 		}
 	}
 	return earliest
+}
+
+// mayBeByWrongDate reports whether a hold's points may be old only because the date has leapt. They are a backlog while the
+// tenant's sources are catching up with the date. A partition without its series cannot see that, and leaves the wait to the others.
+func (s *State) mayBeByWrongDate(h *Hold) bool {
+	staysBehind := func(w *witness) bool { return !w.settled && w.trailedAt >= w.steadySince+minute }
+	t := s.trials[h.Tenant]
+	return h.From < s.leaptAt && (t == nil || slices.ContainsFunc(t.witnesses, staysBehind))
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // deliver has a sender's points from one time to another come through at so many seconds of them a second.
@@ -71,5 +73,30 @@ func TestASenderThatStaysLateAfterAnOutageDoesNotStopTheWatermark(t *testing.T) 
 			r.deliver(a, r.now-2*minute, r.now+30*second, 1, func() {})
 			require.Less(t, r.delay(a), int64(2*minute))
 		})
+	}
+}
+
+// A stop of the cluster and a date that is ahead differ in whether the sender's points come nearer to the date.
+func TestAfterALeapOnlyABacklogThatShrinksKeepsTheWatermarkAtItsStart(t *testing.T) {
+	for speed, isHeld := range map[int64]bool{1: false, 2: true} {
+		r, a, via := newRig(t), usual("a"), model.SourceID("eu")
+		r.state.version = versionUnorderedBacklogs
+		r.add(a, "eu", 5)
+		r.pass(3 * minute)
+		began, newest := r.now, r.now+40*second
+		r.arrivals = []Arrival{{Tenant: a.Tenant, Via: via, At: r.now}}
+		r.now += 20 * minute
+		for i := range r.beats {
+			r.beats[i].Epoch++
+		}
+		r.pass(second)
+		r.restoreTwin()
+		r.deliver(a, newest, newest+speed*4*minute, speed, func() {
+			newest += speed * second
+			r.arrivals[0] = Arrival{Tenant: a.Tenant, Via: via, At: r.now, LeastAge: r.now - newest, MostAge: r.now - newest}
+			r.state.NoteWrite(a.Tenant, via, newest)
+			r.twin.NoteWrite(a.Tenant, via, newest)
+		})
+		require.Equal(t, isHeld, r.state.MarkFor(a) < began, "at a speed of %d", speed)
 	}
 }

@@ -103,8 +103,12 @@ func (s *State) noteStep(step int64, shard Shard) {
 	switch {
 	case s.version < versionLeapTrials || s.Clock() == 0:
 	case step > leastLeap:
+		s.leaptAt = s.now
 		s.beginTrials(step, shard)
 	case step < -leastLeap: // The date has been set back, in whole or in part.
+		if s.leaptAt > s.now {
+			s.leaptAt = 0
+		}
 		for tenant, t := range s.trials {
 			if t.leap.at, t.reach = min(t.leap.at, s.now), t.reach+step; t.reach <= leastLeap {
 				delete(s.trials, tenant)

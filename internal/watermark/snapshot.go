@@ -22,7 +22,7 @@ func (s *State) Snapshot() []byte {
 		Releases: codec.ConvertMap(s.releases, releaseToProto),
 		Trials:   codec.ConvertMap(s.trials, trialToProto),
 
-		LateWrites: s.late.toProto(), LateWritesSince: s.late.knownSince,
+		LateWrites: s.late.toProto(), LateWritesSince: s.late.knownSince, LeaptAt: s.leaptAt,
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(s.troubles)) {
 		for _, t := range s.troubles[tenant] {
@@ -52,7 +52,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s := New()
 	s.clock.Store(m.Clock)
 	s.heard.Store(m.Clock + m.Evidence.GetClockLag())
-	s.now, s.late.knownSince = m.Now, m.LateWritesSince
+	s.now, s.late.knownSince, s.leaptAt = m.Now, m.LateWritesSince, m.LeaptAt
 	for _, l := range m.LateWrites {
 		s.late.at[string(l.Tenant)] = l.At
 	}

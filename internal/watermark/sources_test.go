@@ -48,6 +48,7 @@ type rig struct {
 	patience int64
 	deleted  string // a token
 	next     Tick
+	arrivals []Arrival
 	// applyWith, if it is set, takes the place of apply.
 	applyWith func(entry []byte)
 }
@@ -550,6 +551,4 @@ func TestOneQuickRestartHoldsAWindowForNoLongerThanItsTarget(t *testing.T) {
 	require.LessOrEqual(t, r.now+heartbeatAndDelivery-firstHeld, int64(110*second), "held for too long")
 }
 
-func (*rig) Arrivals(int64, func(string) bool) iter.Seq[Arrival] {
-	return func(func(Arrival) bool) {}
-}
+func (r *rig) Arrivals(int64, func(string) bool) iter.Seq[Arrival] { return slices.Values(r.arrivals) }

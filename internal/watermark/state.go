@@ -117,6 +117,7 @@ type State struct {
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
 	trials         map[string]*trial                // by tenant
 	late           lateWrites
+	leaptAt        int64 // when the last leap ended, or zero
 	evidence
 	// earlierLeaps are those of the last tick.
 	earlierLeaps []timeline.Leap

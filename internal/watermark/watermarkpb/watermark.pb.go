@@ -1074,8 +1074,10 @@ type Snapshot struct {
 	// So do these: when each tenant last had a write that came later than its lateness, and since when all such are listed.
 	LateWrites      []*Release `protobuf:"bytes,13,rep,name=late_writes,json=lateWrites,proto3" json:"late_writes,omitempty"`
 	LateWritesSince int64      `protobuf:"varint,14,opt,name=late_writes_since,json=lateWritesSince,proto3" json:"late_writes_since,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// And this, which is when the last leap of the date ended.
+	LeaptAt       int64 `protobuf:"varint,15,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1202,6 +1204,13 @@ func (x *Snapshot) GetLateWrites() []*Release {
 func (x *Snapshot) GetLateWritesSince() int64 {
 	if x != nil {
 		return x.LateWritesSince
+	}
+	return 0
+}
+
+func (x *Snapshot) GetLeaptAt() int64 {
+	if x != nil {
+		return x.LeaptAt
 	}
 	return 0
 }
@@ -3356,7 +3365,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x92\x05\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xad\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -3373,7 +3382,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06trials\x18\f \x03(\v2\x19.tidemark.watermark.TrialR\x06trials\x12<\n" +
 	"\vlate_writes\x18\r \x03(\v2\x1b.tidemark.watermark.ReleaseR\n" +
 	"lateWrites\x12*\n" +
-	"\x11late_writes_since\x18\x0e \x01(\x03R\x0flateWritesSince\"\xa0\x01\n" +
+	"\x11late_writes_since\x18\x0e \x01(\x03R\x0flateWritesSince\x12\x19\n" +
+	"\bleapt_at\x18\x0f \x01(\x03R\aleaptAt\"\xa0\x01\n" +
 	"\x05Trial\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12.\n" +
 	"\x04leap\x18\x02 \x01(\v2\x1a.tidemark.watermark.MomentR\x04leap\x12\x14\n" +

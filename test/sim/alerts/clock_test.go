@@ -36,27 +36,36 @@ func TestWrongClocks(t *testing.T) {
 // TestAllClocksAhead starts the whole cluster with a date that its senders do not share. Rules must go on paging and
 // recording, and by the senders' time.
 func TestAllClocksAhead(t *testing.T) {
-	sim.RunFewer(t, 20, []string{"paged", "held_by_date_leapt"}, playing(func(w *world) {
-		w.found(3, 3, 4)
-		w.Pass(8 * sec)
-		team := w.newTeam("a")
-		w.teams = append(w.teams, team)
-		w.Pass(40 * sec)
-		ahead := sim.Pick(w, 4*time.Minute, 2*time.Hour)
-		w.Tell("all nodes restart with clocks that are %v ahead", ahead)
-		for _, n := range w.nodes {
-			n.kill(false)
-			n.skew += ahead
-			w.After(w.UpTo(5*sec), n.start)
-		}
-		for range 5 {
-			w.watch(50 * sec)
-			incident(w)
-		}
-		w.watch(3 * time.Minute)
-		for _, g := range team.groups {
-			w.Require(team.late(g) < 30*sec, "alerts stalled: group %d is %v late", g.id, team.late(g))
-		}
-		team.audit()
-	}))
+	sim.RunFewer(t, 20, []string{"paged", "held_by_date_leapt"}, playing(allClocksAhead))
+}
+
+// With these seeds the date is two hours ahead. In the second, one of the tenant's partitions has none of its series.
+func TestPointsUnderADateThatIsAheadAreNoBacklogOfTheRestart(t *testing.T) {
+	for _, seed := range []uint64{3, 14} {
+		sim.RunSeed(t, seed, playing(allClocksAhead))
+	}
+}
+
+func allClocksAhead(w *world) {
+	w.found(3, 3, 4)
+	w.Pass(8 * sec)
+	team := w.newTeam("a")
+	w.teams = append(w.teams, team)
+	w.Pass(40 * sec)
+	ahead := sim.Pick(w, 4*time.Minute, 2*time.Hour)
+	w.Tell("all nodes restart with clocks that are %v ahead", ahead)
+	for _, n := range w.nodes {
+		n.kill(false)
+		n.skew += ahead
+		w.After(w.UpTo(5*sec), n.start)
+	}
+	for range 5 {
+		w.watch(50 * sec)
+		incident(w)
+	}
+	w.watch(3 * time.Minute)
+	for _, g := range team.groups {
+		w.Require(team.late(g) < 30*sec, "alerts stalled: group %d is %v late", g.id, team.late(g))
+	}
+	team.audit()
 }
