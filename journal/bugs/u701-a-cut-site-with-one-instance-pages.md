@@ -24,4 +24,11 @@ The site's series have `instance="kubelet-c"`, one `up`, several pods, and no la
 ## What has been tried
 
 We counted two pods of one `instance` as two hosts, unless a system exporter or a label shows that name to be a machine's. `TestASourceOfOneMachineIsKnownAsSuch` refuses that: "the same, by instance" is a host with the very same labels and its own `X-Tidemark-Source`, whose death must page.
-So late and dead leave the same evidence. We propose to settle this, and to give each of the story's sites several hosts. Second reading: open.
+So late and dead leave the same evidence. We propose to settle this, and to give each of the story's sites several hosts.
+
+## The second reader's verdict
+
+**The two histories hold for the false pages and the missing notice, but not for the lost page.** A dead kubelet and one that is cut off have sent the same requests. One must page after 105 s and the other must not, and no label or header tells them apart.
+
+They differ once the backlog comes. A breach in it could then still page, late, if windows that have been passed were read again for such points. That is not built, but nothing shows that it cannot be. So the bug stays open.
+Giving the story's sites several hosts would drop the only run that shows it, so one site should keep its single target.

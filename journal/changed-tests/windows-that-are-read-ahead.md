@@ -9,4 +9,12 @@
 
 ## The second reader's verdict
 
-Open.
+**The simulation's new check was weaker, and has been mended. The other three stand.**
+
+- The old "early window" forbade a way of working, where the promise is about pages, so it could be replaced. But its successor ran only in the final audit, which the stories of outages never reach. It now runs after each change of a group. A query that reads ahead had also lost the check that its window is not in the future.
+- "Born lately" demanded a wait that nothing promises. Both sides of the new bound have a case.
+- The four scenarios hold the watermark further back, and let it go at the same times.
+- T1322's tests lost their marks, and assert what they did.
+
+No story has 200 tenants, so none reaches what a crowded node does. With that number set to 1, twenty tests passed at `-seeds 60`, and none paged falsely or lost a page. One failed by [V1251](../bugs/v1251-rules-stood-for-as-long-as-the-date-was-ahead.md).
+But `TestALossEachMinuteAmong24NodesDelaysNoPageAboutAHostsOwnValues` then had a page 54 s late, so its 10 s hold only for a node that is not crowded.

@@ -20,6 +20,7 @@ type shortRead struct {
 // has missed a point, the window must be read again by a query that judgeQuery passes.
 func (t *team) notesReadAhead(o query.Options, expr *query.Prepared, first, last time.Time) bool {
 	isAhead := strings.HasSuffix(o.Asker, ruler.PurposeAhead)
+	t.w.Require(last.UnixMilli() <= t.w.clock(), "early window: %d is in the future", last.UnixMilli())
 	for window := first.UnixMilli(); window <= last.UnixMilli(); window += interval {
 		lacksAPoint := func(a *agent) bool { return !a.failsUnseen && len(a.unsent()) > 0 && a.unsent()[0].T <= window }
 		t.shortReads = slices.DeleteFunc(t.shortReads, func(r shortRead) bool { return r == shortRead{expr.String(), window} })
@@ -32,10 +33,12 @@ func (t *team) notesReadAhead(o query.Options, expr *query.Prepared, first, last
 	return isAhead
 }
 
-// requireNoShortReadCounts is for the end of a run.
+// requireNoShortReadCounts follows each change of a group, since many stories end without an audit.
 func (t *team) requireNoShortReadCounts() {
 	for _, r := range t.shortReads {
-		isPassed := !slices.ContainsFunc(t.groups, func(g *group) bool { return rulestate.Whole(g.lanes).Next <= r.window })
+		isPassed := !slices.ContainsFunc(t.groups, func(g *group) bool {
+			return len(g.lanes) == 0 || rulestate.Whole(g.lanes).Next <= r.window
+		})
 		t.w.Require(!isPassed, "early window: %v of %s was read while a point was still to come, and never again", t.w.when(r.window), r.expr)
 	}
 }

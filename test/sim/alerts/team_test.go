@@ -188,6 +188,7 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 		g.state = *now
 		g.lateSinceRemoval = g.lateSinceRemoval && t.late(g) > onTime
 	}
+	t.requireNoShortReadCounts()
 }
 
 func (t *team) judgeQuery(key string, window int64) {
@@ -207,7 +208,6 @@ func (t *team) judgeQuery(key string, window int64) {
 // audit reads everything back.
 func (t *team) audit() {
 	w := t.w
-	t.requireNoShortReadCounts()
 	var sources []*replica
 	for _, g := range w.logs {
 		sources = append(sources, g.furthest())
