@@ -85,6 +85,4 @@ Rows fit in at `Intake.decode` and `write.begin`, which both paths call, and nee
 
 **The runs of `make test-faults` are too light to be swept**: the counter of the lane stayed at 0 in the one that we looked at. So we also ran some on a build whose sweeper always takes the node for crowded, and parks a connection after one write.
 Nearly half of its writes took the lane. Twelve runs passed on it, each at the first try: seeds 1, 2, 3, 11 and 25, `intake-paused`, `overload`, `tenant-refused`, `late-intake`, `pauses-in-a-row`, `lagging-partition` and `rolling-restart`.
-None had TLS. That build is two edits in `writeloop/sweep.go`: both counts of writes to park are 1, and a pace that is not crowded becomes 5 ms.
-
-A program with the tag `faults` now does that if `TIDEMARK_ALWAYS_SWEEP` is set. CI has two such runs, `swept-intake-paused` and `swept-with-tls`, which fail unless the lane's counter has moved.
+None had TLS. That build is two edits in `writeloop/sweep.go`: both counts of writes to park are 1, and a pace that is not crowded becomes 5 ms. CI has no such run yet.

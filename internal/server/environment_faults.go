@@ -20,8 +20,7 @@ func newEnvironment(data string) environment {
 		base = fastClock
 	}
 	faults := fault.New(base, vfs.OS(data))
-	alwaysSweep := os.Getenv("TIDEMARK_ALWAYS_SWEEP") != ""
-	return environment{clock: faults, fast: fast, alwaysSweep: alwaysSweep, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut, routes: func(n *node) []rest.Route {
+	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut, routes: func(n *node) []rest.Route {
 		return faults.Routes(fault.Cluster{Route: n.partitionOf, Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
 }

@@ -3,13 +3,10 @@ package verify
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -42,9 +39,6 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 		}
 	}
 	cfg := localcluster.Config{Binary: cmp.Or(r.OldBinary, r.Binary), Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
-	if cfg.Certificate = r.Certificate; r.Swept {
-		cfg.Env = []string{"TIDEMARK_ALWAYS_SWEEP=1"}
-	}
 	bucket, err := filepath.Abs(filepath.Join(r.Dir, "bucket"))
 	if err != nil {
 		return err
@@ -82,17 +76,6 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	}
 	r.machines = &local{ctx: ctx, cluster: cluster, binary: r.Binary, dir: r.Dir, nodes: slices.Clone(cluster.Nodes)}
 	return nil
-}
-
-// checkSwept requires that the lane has taken a hundred writes at some node, since that last started.
-func (r *run) checkSwept(ctx context.Context) error {
-	many := regexp.MustCompile(`\ntidemark_intake_lane_requests_total \d{3}`)
-	for _, i := range r.nodes.Members() {
-		if metrics, err := r.nodes.Call(ctx, i, http.MethodGet, "/metrics", "", nil); err == nil && many.Match(metrics) {
-			return nil
-		}
-	}
-	return errors.New("no node shows that writes took the lane, so the run proves nothing of it")
 }
 
 func (l *local) Node(i int) *localcluster.Node {

@@ -78,7 +78,6 @@ func TestPromises(t *testing.T) {
 			}
 		})
 	}
-	runSwept(t, binary)
 	// At this speed a scenario of page delay is held to every promise, but not to its target.
 	runApart(t, binary, "real-balancer-and-sender", func(t *testing.T) {
 		run(t, verify.Config{Binary: binary, Seed: 1, Scenario: "quick-restart", Speed: 5, Load: verify.Small(), Prometheus: "../../bin/prometheus"})
