@@ -3,6 +3,7 @@ package ruler
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -112,6 +113,33 @@ func (s *step) forgetOutdated(state *rulestate.Group) {
 	}
 }
 
+// leavingRules are a group's rules of one name, on their way to a new side lane. That lane gets its job only when the step
+// that has left them behind ends, since no other has their work to hand down. Steps that share an entry end in any order.
+type leavingRules struct{ group, name uint64 }
+
+func (s *step) noteLeaving(ops []rulestate.Op) {
+	for _, op := range ops {
+		if owe, ok := op.(rulestate.Owe); ok && len(owe.Leaving) > 0 {
+			leaving := leavingRules{s.id, owe.Leaving[0]}
+			s.leaving = append(s.leaving, leaving)
+			s.owner.leaving.Store(leaving, s)
+		}
+	}
+}
+
+func (s *step) forgetLeaving() {
+	for _, leaving := range s.leaving {
+		s.owner.leaving.CompareAndDelete(leaving, s)
+	}
+}
+
+func (h *ownerPartition) isBeingLeftBehind(lane *rulestate.Group) bool {
+	return slices.ContainsFunc(lane.Members.Names, func(name uint64) bool {
+		_, ok := h.leaving.Load(leavingRules{lane.GroupID(), name})
+		return ok
+	})
+}
+
 // followLanes follows each step of a job. It gives a job to each side lane of the group that has none, and wakes one
 // that waits for confirmation if the step has brought it more rules.
 func (s *Scheduler) followLanes(j *job) {
@@ -119,7 +147,7 @@ func (s *Scheduler) followLanes(j *job) {
 		return
 	}
 	for _, lane := range j.owner.Rules().Lanes(j.id) {
-		if !lane.IsMain() && j.owner.jobs[lane.ID] == nil {
+		if !lane.IsMain() && j.owner.jobs[lane.ID] == nil && !j.owner.isBeingLeftBehind(lane) {
 			s.assign(j.owner, j.id, lane.ID, j.queue.tenant, j.revisions).work = j.work.handDown(lane)
 		}
 		// Only a job that is not under way may have its work read.

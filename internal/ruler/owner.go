@@ -30,6 +30,8 @@ type ownerPartition struct {
 	quota      stateQuota
 	// parsed has each job's parsedGroup by its lane. It may be from an earlier term: see parsed.go.
 	parsed *sync.Map
+	// leaving has a leavingRules for each side lane that a step under way has proposed.
+	leaving sync.Map
 
 	// Only the scheduler's loop uses these. The jobs are by their lanes.
 	jobs         map[uint64]*job

@@ -358,6 +358,7 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	if j.dropped || len(st.outlook.Waits) == 0 {
 		s.withholdNothing(j)
 	}
+	st.forgetLeaving()
 	s.followLanes(j)
 	switch {
 	case j.dropped:

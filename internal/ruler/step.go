@@ -106,6 +106,8 @@ type step struct {
 	askedForGaps time.Duration
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
+	// leaving is what the step has put into its owner's.
+	leaving []leavingRules
 }
 
 // run returns the time that the watermark must pass before the next step, or why this one must be tried again.
@@ -177,6 +179,7 @@ func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.lane) }
 func (s *step) wait() int64 { return s.work.group.Wait(s.tenant.Settings.Lateness()) }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
+	s.noteLeaving(ops)
 	if err := s.owner.commitFor(ctx, s.lane, ops); err != nil {
 		return waitf(WaitLog, "partition %d: %v", s.owner.ID(), err)
 	}
