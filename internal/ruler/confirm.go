@@ -55,7 +55,7 @@ func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, ca
 	}
 	pause := min(max(2*(s.outlook.Limit-state.Next-s.wait()), firstConfirmRetry), longestRest.Milliseconds())
 	if w.inputsWritten == latest-interval {
-		pause = s.outlook.Limit - latest - s.wait() - watermarkStep.Milliseconds() // The recorders are about to write that window.
+		pause = s.outlook.Tenant - latest - s.wait() - watermarkStep.Milliseconds() // The recorders are about to write that window.
 	}
 	// The pause counts from the watermark, so that a try during a hold does not put off the one at its end.
 	w.retryAt = max(min(s.outlook.Tenant+pause, s.confirmedAt(cause.Due), s.work.early.limitDue), s.outlook.Limit)
