@@ -84,3 +84,5 @@ If far more agents send in the same instant than the budget can serve, some lose
 ## What was not checked
 
 The stories named `real-*`, since neither vmagent nor a Collector was at hand. More than 11,000 connections at a node. OTLP and Datadog's formats in odd requests.
+
+Two fault runs that force their writes through the lane are in d38051dc, and were taken out again. So CI has no fault run that is known to reach the lane. Play them four at a time, beside controls that are not swept.
