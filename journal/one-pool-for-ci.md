@@ -37,5 +37,10 @@ All on 32 cores, with the libraries already compiled.
 | 001b0eb5 | Shared with other work at idle priority; the old table of costs | 1,610, when the raced `TestFleets` was stopped | The port; two tests that a change of behaviour had outdated; one seed of `TestSimulation`. All 48 fault runs passed |
 | 38605726 | To itself, in a fresh clone | 870 | Passed. Building took 32 s, `make test` 29, the pool 807, and the work underneath it 760 |
 | fdb72cec | The same | 867 | Passed |
+| 375ddd35 | Another machine | 937 | One seed of a ruler's test, by chance: [V1000](bugs/v1000-a-resolved-page-was-repeated-as-firing.md) |
+| 0571d6ba | Shared with other work | 1,411 | Seven tests. Five were four bugs of the product, since fixed. Two are [V1001](bugs/v1001-two-writes-stalled-in-a-crowded-ci.md) |
+| ab0b15be | To itself, on a slow host | 1,695 | Passed. `make check-cost` then took 4.75 cores for 9bd76629, which had taken 2.3 on the host of the runs of 870 s |
 
-The pool used 20,000 processor seconds and the work underneath 6,700, which is 840 s of all 32 cores. So only cheaper tests can shorten it much further.
+In that last run the raced `TestFleets` took about 24 minutes, and the pool stops a test at 30. Split it further before it grows.
+
+In the runs of 870 s the pool used 20,000 processor seconds and the work underneath 6,700, which is 840 s of all 32 cores. So only cheaper tests can shorten it much further.

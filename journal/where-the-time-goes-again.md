@@ -89,3 +89,17 @@ On this network the limit for a typical dashboard is two round trips of about 3.
 3. **The nodes take ten times the limit, and these changes took only 4 cores off 67.** The survey of senders fell by 4.4. Writes did not fall, though [the lane](the-lane.md) saves 14% on three nodes. We have not traced why. The first run had no limits to apply.
    Serving requests is 25% of the profile, scans 18%, applying 11%, system calls 11% and Go's scheduler 6%.
 4. **A zone's return holds all windows again,** for 100 s.
+
+## The same changes on one machine
+
+`make check-cost OLD=9bd76629` ran once on ab0b15be, on a slow host. It is a 24th of Harborlight, with both builds side by side.
+
+| | 9bd76629 | ab0b15be |
+|---|---|---|
+| Cores | 4.75 | 4.07 |
+| Of those, HTTP and admission; the survey of senders; rules | 0.53; 0.36; 0.09 | 0.37; 0.13; **0.15** |
+| GiB | 5.44 | 5.36 |
+| Dashboard p99, ms | 44 | 36 |
+| Write p99, ms | 114 | 104 |
+
+These rules are plain thresholds, which kept windows do not help. We have not traced why they cost more.
