@@ -103,3 +103,20 @@ On this network the limit for a typical dashboard is two round trips of about 3.
 | Write p99, ms | 114 | 104 |
 
 These rules are plain thresholds, which kept windows do not help. We have not traced why they cost more.
+
+A sixth of Harborlight ran on a machine of 32 cores that ran nothing else, alternately, three times each, with 16 cores for six nodes:
+
+    tidemark-lab bench --probes --scale 5 --cpus 0-15 --serve-arg=--memory=7GiB --mix host=600,service=295,tenant=100,large=5 \
+        --qps 250 --rules 66667 --interval 16800ms --fill 10m --warmup 40s --duration 45s --scenario kill --scenario-duration 20s --recovery 15s
+
+| | 9bd76629 | ab0b15be | Aim |
+|---|---|---|---|
+| Cores | 10.65, 10.63, 10.12 | 8.69, 8.28, **failed** | 5.8 |
+| GiB | 18.6, 18.7, 18.4 | 18.5, 18.4 | 16 |
+| Dashboard p99, ms | 51, 52, 46 | 34, 32 | 33 |
+| The same with a node killed | 48, 40, 44 | 58, 37 | |
+| Write p99, ms | 201, 194, 190 | 179, 175 | 140 |
+| Seconds that the cores waited for their host | 130, 45, 12 | 3, 2, **2,837** | |
+
+**The third run of ab0b15be fell minutes behind before its fault, and was stopped at 420 s.** It stored 41% of the load with the node killed, and 59 of its 103 pages had not come by then. No answer was wrong, and no page false.
+Its host withheld over six cores on average. That is the likely cause, but one run cannot rule out the code, and [A64](bugs/a64-four-of-six-runs-at-a-sixth.md) has earlier runs like it. The old build's runs waited longer for the host than the two good new ones, which may flatter the gain.
