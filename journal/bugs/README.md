@@ -469,6 +469,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U1504: a long hold after a correction of the date skips windows](u1504-a-hold-after-a-correction-skips-windows.md)
 - [V951: `changes` of a recorded count paged for a gap that was filled](v951-changes-of-a-count-paged-for-a-gap.md)
 - [V1000: a resolved page was repeated as firing](v1000-a-resolved-page-was-repeated-as-firing.md)
+- [V1002: a new side lane took its work from whichever step ended first](v1002-a-side-lane-took-any-steps-work.md)
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
 - [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
 - [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
@@ -1118,3 +1119,4 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [Q516: a wrong clock gave a small counter a false reset at a takeover](q516-a-second-reset-at-a-takeover.md)
 - [Q517: a joined window dropped the last point before a reset](q517-a-cut-drops-the-point-before-a-reset.md)
 - [T147: statements in the documents that are false](t147-false-statements-in-the-documents.md)
+- [V1001: two fault runs had a stalled write on a crowded machine **(open)**](v1001-two-writes-stalled-in-a-crowded-ci.md)
