@@ -86,3 +86,9 @@ If far more agents send in the same instant than the budget can serve, some lose
 The stories named `real-*`, since neither vmagent nor a Collector was at hand. More than 11,000 connections at a node. OTLP and Datadog's formats in odd requests.
 
 Two fault runs that force their writes through the lane are in d38051dc, and were taken out again. So CI has no fault run that is known to reach the lane. Play them four at a time, beside controls that are not swept.
+
+## After the last fixes
+
+Another reader ran `tidemark-lab verify --duration 100s` once each on ab0b15be: seed 27011, seed 27012 with `--pairs --varied`, and seed 27013 with `--items`. All three kept all six promises, through kills, wipes, cuts, full disks, floods and resharding.
+They had 2.2 million acknowledged points, 28,270 queries and 293 true pages. In two, almost no window was evaluated for a minute of the faults, and the longest delay was 122 s.
+Each had about 7,100 series, which is too light for the lane. Backups, deletions, buckets, upgrades, real senders and the limits that need true speed were not checked.

@@ -120,3 +120,5 @@ A sixth of Harborlight ran on a machine of 32 cores that ran nothing else, alter
 
 **The third run of ab0b15be fell minutes behind before its fault, and was stopped at 420 s.** It stored 41% of the load with the node killed, and 59 of its 103 pages had not come by then. No answer was wrong, and no page false.
 Its host withheld over six cores on average. That is the likely cause, but one run cannot rule out the code, and [A64](bugs/a64-four-of-six-runs-at-a-sixth.md) has earlier runs like it. The old build's runs waited longer for the host than the two good new ones, which may flatter the gain.
+
+`check-cost` with `--irregular` gave no comparison. It had only 16 cores of the slow host, and both builds fell minutes behind, with pages outstanding, until it was stopped at 220 s. So no gain here has been shown on the irregular fleet.
