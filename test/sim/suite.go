@@ -62,13 +62,10 @@ func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testin
 		workers.Go(func() {
 			for i, ok := all.next(); ok; i, ok = all.next() {
 				w := newWorld(*first+i, nil)
-				play(t, w)
-				if w.err == nil && i < *replay {
-					again := newWorld(*first+i, nil)
-					play(t, again)
-					if again.digest != w.digest || !maps.Equal(again.Reached, w.Reached) {
-						w.err = fmt.Errorf("replay: the trace is %x at first, and then %x", w.digest, again.digest)
-					}
+				if i < *replay {
+					playTwice(t, w, newWorld(*first+i, nil), play)
+				} else {
+					play(t, w)
 				}
 				all.add(t, *first+i, w)
 			}
@@ -83,6 +80,17 @@ func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testin
 		if all.times[path] == 0 && *seeds >= enoughSeeds && !t.Failed() {
 			t.Errorf("no seed reached %s", path)
 		}
+	}
+}
+
+// playTwice plays two worlds of one seed side by side, since the longest story is what a run of all tests waits for.
+func playTwice(t *testing.T, w, again *World, play func(*testing.T, *World)) {
+	var both sync.WaitGroup
+	both.Go(func() { play(t, w) })
+	both.Go(func() { play(t, again) })
+	both.Wait()
+	if w.err == nil && (again.digest != w.digest || !maps.Equal(again.Reached, w.Reached)) {
+		w.err = fmt.Errorf("replay: the trace is %x at first, and then %x", w.digest, again.digest)
 	}
 }
 
