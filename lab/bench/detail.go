@@ -73,23 +73,29 @@ func (r *run) detail(rep *report) *account.Part {
 		if returned = p.victims; i == 0 {
 			merged.Points = int64(float64(p.PointsPerSecond) * p.to.Sub(p.from).Seconds())
 		} else {
-			r.fillPhase(&merged)
+			r.fillPhase(&merged, p.sharing)
 		}
 		part.Phases = append(part.Phases, merged)
 	}
 	return part
 }
 
-func (r *run) fillPhase(p *account.Phase) {
+func (r *run) fillPhase(p *account.Phase, sharing []bool) {
 	p.ByNode = make([]account.Span, len(r.system.queryURLs))
 	r.fillSpan(&p.Span)
 	for e := range r.writes.between(p.From, p.To) {
 		if int(e.node) < len(p.ByNode) {
 			p.ByNode[e.node].Add(account.Writes, e.took, e.outcome != good)
 		}
+		if sharing != nil && sharing[e.tenant] {
+			p.Add(sharingWrites, e.took, e.outcome != good)
+		}
 	}
 	for e := range r.queries.between(p.From, p.To) {
 		p.Add(classRow(panel.Classes()[e.class]), e.took, e.outcome != good)
+		if sharing != nil && sharing[e.tenant] {
+			p.Add(sharingQueries, e.took, e.outcome != good)
+		}
 		if p.Victims != nil && time.Unix(0, e.at).Sub(p.From) >= 10*time.Second {
 			p.Add("queries from 10 s on", e.took, e.outcome != good)
 		}

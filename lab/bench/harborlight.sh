@@ -72,7 +72,8 @@ rehearse() {
 	while [ ! -e "$results/timetable" ]; do kill -0 "${loads[@]}" && sleep 1 || exit 1; done
 	for ((i = 0; i < nodes; i++)); do
 		local pid="\$(cat '$results/node-$((port + i)).pid')"
-		"$0" faults "$(cat "$results/timetable")" "$i" kill "kill -KILL $pid" "${starts[i]} &" zone "kill -STOP $pid" "kill -CONT $pid" >&2 &
+		"$0" faults "$(cat "$results/timetable")" "$i" kill "kill -KILL $pid" "${starts[i]} &" zone "kill -STOP $pid" "kill -CONT $pid" \
+			pause "kill -STOP $pid" "kill -CONT $pid" >&2 &
 	done
 	for i in "${loads[@]}"; do wait "$i" || failed=1; done
 	tidemark-lab bench merge "$results"/part-*.json "$results"/samples-*.gz

@@ -103,11 +103,14 @@ func (a *scenarioRun) await(wanted func([]member) bool) (since time.Time, all []
 
 // stall stops one of the largest tenant's partitions on all its replicas.
 func (a *scenarioRun) stall() error {
+	if a.part.number > 1 {
+		return nil // The first part has that tenant.
+	}
 	partitions, err := a.system.partitionsOf(a.ctx, a.fleet.Tenants[0].ID)
 	if err != nil {
 		return err
 	}
-	body := fmt.Sprintf(`{"stall_partition": %d, "seconds": %v}`, partitions[0], a.upset.Seconds())
+	body := fmt.Sprintf(`{"stall_partition": %d, "seconds": %v}`, partitions[0], a.length.Seconds())
 	if _, err := a.system.operate(a.ctx, http.MethodPost, "/admin/faults", "", body); err != nil {
 		return fmt.Errorf("%w; the nodes must be built with TAGS=faults", err)
 	}

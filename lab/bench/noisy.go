@@ -36,6 +36,13 @@ func (r *run) noisyTenant(culprit int) *fleet.Tenant {
 	return r.intruders("noisy", culprit, 1, 1, 0).Tenants[0]
 }
 
+// sharedTenant is a noisy tenant that has the same name in every part.
+func (r *run) sharedTenant(culprit int) *fleet.Tenant {
+	t := r.noisyTenant(culprit)
+	t.ID = fmt.Sprint("bursting-", culprit)
+	return t
+}
+
 func (r *run) fillNoisyTenant(ctx context.Context) error {
 	if !slices.ContainsFunc(r.plan, func(s step) bool { return s.needs&history != 0 }) {
 		return nil
@@ -68,13 +75,13 @@ const burstBatch = 2000 // series
 // burst is a bad deploy that puts a request's ID in a label, on so many hosts. Each refused batch is sent again
 // until the scenario ends, and afterwards a sample of the acknowledged ones is looked for.
 func (a *scenarioRun) burst(limits settings, hosts int) error {
-	t := a.noisyTenant(a.culprit)
+	t := a.sharedTenant(a.culprit)
 	if err := a.system.configure(a.ctx, t.ID, limits); err != nil {
 		return err
 	}
 	began := time.Now()
-	stored := make([]bool, max(1, int(3e6*a.scale/burstBatch)))
-	name := func(batch int) string { return fmt.Sprintf("%d-%d", began.Unix(), batch) }
+	stored := make([]bool, max(1, int(3e6*min(a.scale, 1)/burstBatch)/max(1, a.part.of)))
+	name := func(batch int) string { return fmt.Sprintf("%d-%d-%d", began.Unix(), a.part.number, batch) }
 	var wg sync.WaitGroup
 	for i := range stored {
 		if !agents.Sleep(a.during, time.Until(began.Add(time.Minute*time.Duration(i)/time.Duration(len(stored))))) {

@@ -40,6 +40,7 @@ const (
 	zoned                             // it befalls the victim's zone
 	untimed                           // its phase lasts until it is done
 	seconds                           // it may take the length of its phase, after "="
+	shared                            // all parts have the same noisy tenant
 )
 
 func scenarios() []scenario {
@@ -56,15 +57,15 @@ func scenarios() []scenario {
 		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
 		{"add", "one more node joins", byHand | ownAPI, (*scenarioRun).add},
 		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
-		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
+		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", seconds, (*scenarioRun).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
 		{"pause", "a node is frozen; with pause=6, for 6 s", fault | byHand | seconds, func(a *scenarioRun) error { return a.freeze(a.victim, a.upset, time.Second) }},
 		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(a.victim, 300*time.Millisecond, 700*time.Millisecond) }},
 		{"slow", "a node runs for only 5 ms of every 50; with slow=0.2, for 10", fault, (*scenarioRun).slow},
 		{"slow-machines", "one node in six runs at half speed, and clients go on using it", restarts, (*scenarioRun).slowMachines},
-		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 50) }},
-		{"burst-one-host", "the same from one host, whose series all go to two partitions", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 1) }},
-		{"burst-unlimited", "a burst with no limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(0), 50) }},
+		{"burst", "a tenant mints 3 million series (fewer below --scale 1) in a minute, against the default limits", noisy | shared, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 50) }},
+		{"burst-one-host", "the same from one host, whose series all go to two partitions", noisy | shared, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 1) }},
+		{"burst-unlimited", "a burst with no limits", noisy | shared, func(a *scenarioRun) error { return a.burst(ingestLimits(0), 50) }},
 		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, func(a *scenarioRun) error { return a.floodPoints(ingestLimits(nil)) }},
 		{"flood-unlimited", "the same with no limits", noisy, func(a *scenarioRun) error { return a.floodPoints(ingestLimits(0)) }},
 		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*scenarioRun).floodQueries},
@@ -162,6 +163,7 @@ type scenarioRun struct {
 	ctx     context.Context // until the scenario is given up
 	during  context.Context // of the scenario's phase
 	rate    float64
+	length  time.Duration // of the phase
 	culprit int
 	phase   *phase
 }
@@ -178,7 +180,11 @@ const scenarioOvertime = 30 * time.Minute
 func (r *run) play(ctx context.Context, s step) (err error) {
 	p := &phase{Name: s.name, victims: r.victimsOf(s), Figures: map[string]float64{}}
 	if s.needs&noisy != 0 {
-		p.sharing, err = r.neighbours(ctx, r.noisyTenant(s.culprit).ID)
+		culprit := r.noisyTenant(s.culprit)
+		if s.needs&shared != 0 {
+			culprit = r.sharedTenant(s.culprit)
+		}
+		p.sharing, err = r.neighbours(ctx, culprit.ID)
 		if err != nil {
 			return err
 		}
@@ -196,7 +202,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	var actor errgroup.Group
 	actor.Go(func() error {
 		defer done()
-		err := s.play(&scenarioRun{run: r, ctx: acting, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+		err := s.play(&scenarioRun{run: r, ctx: acting, during: during, rate: s.rate, length: s.length, culprit: s.culprit, phase: p})
 		if errors.Is(acting.Err(), context.DeadlineExceeded) {
 			return fmt.Errorf("it was not over %v after its phases", scenarioOvertime)
 		}
