@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
@@ -24,9 +25,9 @@ func (sh *Shard) IdentifyWithHistory(tenant string, batch []model.Series, serial
 func (sh *Shard) identify(tenant string, batch []model.Series, serials []uint64, withHistory bool) (_ []uint64, unknown []int) {
 	for i := 0; i < len(batch); {
 		sh.reading(func() {
-			number := uint32(math.MaxUint32)
+			number, listsHistory := uint32(math.MaxUint32), false
 			if t := sh.tenants[tenant]; t != nil {
-				number = t.number
+				number, listsHistory = t.number, t.history > 0 && !withHistory
 			}
 			var slots [PrefetchBatch]uint32
 			guess := uint32(seriestable.NoSlot)
@@ -35,9 +36,8 @@ func (sh *Shard) identify(tenant string, batch []model.Series, serials []uint64,
 				sh.table.FindAll(slots[:], number, some, guess)
 				for _, slot := range slots[:len(some)] {
 					if slot != seriestable.NoSlot {
-						rec := sh.table.Get(slot)
-						serials, guess = append(serials, rec.Key.Serial()), slot+1
-						if rec.IsHistory() && !withHistory {
+						serials, guess = append(serials, sh.table.Serial(slot)), slot+1
+						if listsHistory && sh.isHistory(slot) {
 							unknown = append(unknown, i)
 						}
 					} else {
@@ -113,15 +113,10 @@ type appender struct {
 	// They sum up the series that had points.
 	written, points uint64
 	minT, maxT      int64
-	last            step
 }
 
-// A step is what writing one float did to a series' trail.
-type step struct {
-	taken, stale, overlaps bool
-	t                      int64
-	before, after          seriestable.Trail
-}
+// slotsAtOnce is how many series are looked up before the first is written. Most targets have no more in one shard.
+const slotsAtOnce = 4 * PrefetchBatch
 
 // appendSome does about a tenth of a millisecond's work, and returns where to go on.
 func (a *appender) appendSome(t *tenant, next int) int {
@@ -131,26 +126,22 @@ func (a *appender) appendSome(t *tenant, next int) int {
 	}
 	a.tenant, a.head, a.unseenMaxT = t, a.heads[len(a.heads)-1], max(t.forgottenMaxT, a.evictedMaxT.Load())
 	a.written, a.points, a.minT, a.maxT = 0, 0, math.MaxInt64, math.MinInt64
-	a.last.taken = false
 	bytesBefore := a.head.PointBytes()
-	var buf [PrefetchBatch]uint32
-	var slots []uint32
-	for spent := 0; spent < budget && next < len(a.batch); next, slots = next+1, slots[1:] {
-		if len(slots) == 0 {
-			slots = a.findSlots(buf[:min(len(buf), len(a.batch)-next)], next)
-		}
-		s, slot := &a.batch[next], slots[0]
-		spent += seriesCost + len(s.Points) + len(s.Histograms)
-		if slot == seriestable.NoSlot {
-			slot = a.findOrAdd(s)
-		}
-		if t.history > 0 && slot != seriestable.NoSlot && !a.writesHistory(s) {
-			a.setHistory(t, slot, false)
-		}
-		if slot == seriestable.NoSlot {
-			a.unknown = append(a.unknown, next)
-		} else if a.appendSeries(slot, s) {
-			a.overlaps = append(a.overlaps, next)
+	var buf [slotsAtOnce]uint32
+	for spent := 0; spent < budget && next < len(a.batch); {
+		slots := a.findSlots(buf[:min(len(buf), len(a.batch)-next)], next)
+		for spent < budget && len(slots) > 0 {
+			s, n := &a.batch[next], 1
+			if slots[0] == seriestable.NoSlot {
+				slots[0] = a.findOrAdd(s)
+			}
+			if slots[0] == seriestable.NoSlot {
+				a.unknown = append(a.unknown, next)
+			} else {
+				n = a.appendAlike(slots, next)
+			}
+			spent += n * (seriesCost + len(s.Points) + len(s.Histograms))
+			next, slots = next+n, slots[n:]
 		}
 	}
 	if a.written > 0 {
@@ -170,19 +161,19 @@ const firstPointsBytes = 80
 // findSlots fills slots for the series from first on, and reads ahead what appending to them will change.
 func (a *appender) findSlots(slots []uint32, first int) []uint32 {
 	if len(a.serials) == 0 {
-		a.table.FindAll(slots, a.tenant.number, a.batch[first:][:len(slots)], seriestable.NoSlot)
+		for i := 0; i < len(slots); i += PrefetchBatch {
+			some := slots[i:min(i+PrefetchBatch, len(slots))]
+			a.table.FindAll(some, a.tenant.number, a.batch[first+i:][:len(some)], seriestable.NoSlot)
+		}
 		a.head.PrefetchAppend(slots)
 		return slots
 	}
 	serials := a.serials[first:][:len(slots)]
 	a.table.SlotsOf(slots, serials)
-	a.table.PrefetchTrails(slots)
+	a.table.PrefetchRowNumbers(slots)
 	a.head.PrefetchAppend(slots)
-	for i, slot := range slots {
-		if !a.table.Holds(slot, a.tenant.number, serials[i]) {
-			slots[i] = seriestable.NoSlot
-		}
-	}
+	a.head.PrefetchTimeline(slots[0])
+	a.table.KeepHeld(slots, a.tenant.number, serials)
 	return slots
 }
 
@@ -201,51 +192,60 @@ func (a *appender) findOrAdd(s *model.Series) (slot uint32) {
 	return slot
 }
 
-// appendSeries reports whether the series may now have two points for one time.
-func (a *appender) appendSeries(slot uint32, s *model.Series) (overlaps bool) {
+// appendAlike writes the series at a position of the batch. If that is part of a scrape, it also writes those after it
+// that share its row. It returns how many series it has written.
+func (a *appender) appendAlike(slots []uint32, first int) (count int) {
+	s, alike := &a.batch[first], a.countAlike(slots, a.batch[first:])
+	if a.tenant.history > 0 && a.isHistory(slots[0]) && !a.writesHistory(s) {
+		a.setHistory(a.tenant, slots[0], false)
+		alike = 1
+	}
 	minT, maxT := bounds(s)
 	points := uint64(len(s.Points) + len(s.Histograms))
+	trail := a.table.Trail(slots[0])
 	if endsStale(s, maxT) {
-		a.from.countEnded(a.table.Get(slot))
+		a.from.countEnded(&trail)
 	}
-	switch {
-	case points == 0:
-		a.from.noteOn(a.table.Edit(slot), s, minT, maxT)
-		return false
-	case points == 1 && len(s.Points) == 1:
-		overlaps = a.noteFloat(slot, s)
-	default:
-		overlaps = a.notePoints(slot, s, minT, maxT)
+	a.from.noteOn(&trail, s, minT, maxT)
+	if points == 0 {
+		return a.table.SetTrails(slots[:1], &trail)
 	}
-	if overlaps {
-		a.tenant.noteOverlap(a.table.Get(slot).Key, minT)
+	overlaps := mayOverlap(s, max(trail.Newest(), a.unseenMaxT))
+	trail.Extend(minT, maxT)
+	count = a.table.SetTrails(slots[:alike], &trail)
+
+	for i := 0; i < count && overlaps; i++ {
+		a.tenant.noteOverlap(a.table.Get(slots[i]).Key, minT)
+		a.overlaps = append(a.overlaps, first+i)
 	}
-	if a.from.Passed != 0 {
-		a.lateHalves.note(a.table.Get(slot), &a.from, minT)
+	for i := 0; i < count && a.from.Passed != 0 && minT <= a.from.Passed; i++ {
+		a.lateHalves.note(a.table.Get(slots[i]), &a.from, minT)
 	}
-	a.head.Append(slot, s.Points, s.Histograms)
+	for i, slot := range slots[:count] {
+		a.head.Append(slot, a.batch[first+i].Points, a.batch[first+i].Histograms)
+	}
+	points *= uint64(count)
 	a.period.count(points, maxT, a.from.At)
-	a.written, a.points, a.minT, a.maxT = a.written+1, a.points+points, min(a.minT, minT), max(a.maxT, maxT)
-	return overlaps
+	a.written, a.points, a.minT, a.maxT = a.written+uint64(count), a.points+points, min(a.minT, minT), max(a.maxT, maxT)
+	return count
 }
 
-// notePoints updates a series' trail for a write, and reports whether that may overlap its other points.
-func (a *appender) notePoints(slot uint32, s *model.Series, minT, maxT int64) (overlaps bool) {
-	a.from.noteOn(a.table.Edit(slot), s, minT, maxT)
-	overlaps = mayOverlap(s, max(a.table.Newest(slot), a.unseenMaxT))
-	a.table.Extend(slot, minT, maxT)
-	return overlaps
-}
-
-// noteFloat is notePoints for a write of one float. It repeats the last step if that began in the same way.
-func (a *appender) noteFloat(slot uint32, s *model.Series) (overlaps bool) {
-	t, stale, last := s.Points[0].T, value.IsStaleNaN(s.Points[0].V), &a.last
-	if isAlike := last.taken && last.t == t && last.stale == stale; !isAlike || !a.table.SwapTrail(slot, &last.before, &last.after) {
-		last.taken, last.t, last.stale, last.before = true, t, stale, a.table.Trail(slot)
-		last.overlaps = a.notePoints(slot, s, t, t)
-		last.after = a.table.Trail(slot)
+// countAlike counts the series, from the first on, that share its row and whose writes leave the same trail: a few floats,
+// at the same times, that do not end in a stale marker. The first counts in any case.
+func (a *appender) countAlike(slots []uint32, batch []model.Series) (count int) {
+	const mostPoints = 8 // This bounds the work in one hold of the lock.
+	first := batch[0].Points
+	if len(first) == 0 || len(first) > mostPoints {
+		return 1
 	}
-	return last.overlaps
+	for ; count < len(slots) && a.table.ShareRow(slots[0], slots[count]); count++ {
+		s := &batch[count]
+		sameTimes := slices.EqualFunc(s.Points, first, func(a, b model.Point) bool { return a.T == b.T })
+		if !sameTimes || len(s.Histograms) > 0 || value.IsStaleNaN(s.Points[len(first)-1].V) {
+			break
+		}
+	}
+	return max(count, 1)
 }
 
 func (sh *Shard) addSeries(t *tenant, s *model.Series) (slot uint32) {
@@ -253,7 +253,7 @@ func (sh *Shard) addSeries(t *tenant, s *model.Series) (slot uint32) {
 	sh.period.newSeries++
 	t.known++
 	key := seriestable.NewKey(s.Labels.Get(model.MetricName), sh.serial)
-	slot = sh.table.Add(seriestable.Record{ID: s.ID, Key: key, Lifetime: seriestable.EmptyLifetime(), Tenant: t.number})
+	slot = sh.table.Add(seriestable.NewRecord(t.number, s.ID, key))
 	sh.newSeries = append(sh.newSeries, index.Entry{Ref: index.Ref{Key: key, Slot: slot}, Labels: s.Labels})
 	return slot
 }

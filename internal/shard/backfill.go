@@ -37,22 +37,27 @@ func (a *appender) writesHistory(s *model.Series) bool {
 	return a.from.Via == 0 && WritesHistory(a.from.Sender, NewestOf(s), a.from.At)
 }
 
+func (sh *Shard) isHistory(slot uint32) bool {
+	trail := sh.table.Trail(slot)
+	return trail.IsHistory()
+}
+
 // setHistory is for a series that is not forgotten. It needs the lock.
 func (sh *Shard) setHistory(t *tenant, slot uint32, is bool) {
-	if sh.table.Get(slot).IsHistory() == is {
+	if sh.isHistory(slot) == is {
 		return
 	}
 	change := -1
 	if is {
 		change = 1
 	}
-	sh.table.Edit(slot).SetHistory(is)
+	sh.table.Edit(slot, func(trail *seriestable.Trail) { trail.SetHistory(is) })
 	t.history += change
 	sh.knownHistory.Add(int64(change))
 }
 
 // countForgotten must come just before a series is forgotten. It needs the lock.
-func (sh *Shard) countForgotten(t *tenant, rec *seriestable.Record) {
+func (sh *Shard) countForgotten(t *tenant, rec *seriestable.Trail) {
 	t.known--
 	if rec.IsHistory() {
 		t.history--

@@ -94,6 +94,7 @@ type finder struct {
 	search     index.Search
 	diskSearch diskindex.Search
 	refs       []index.Ref
+	record     seriestable.Record // the one that is being visited
 	// matchers are the Selection's, for the on-disk indexes.
 	matchers []regex.Matcher
 	pairing  pairing
@@ -231,9 +232,9 @@ func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot
 			p.table.Prefetch(slots)
 			for j, ref := range refs {
 				if more && p.table.HasKey(ref.Slot, ref.Key) {
-					if rec := p.table.Get(ref.Slot); rec.Lifetime.Overlaps(during) {
-						p.tenant = rec.Tenant
-						more = visit(from+j, ref.Slot, rec)
+					if f.record = p.table.Get(ref.Slot); f.record.Lifetime.Overlaps(during) {
+						p.tenant = f.record.Tenant
+						more = visit(from+j, ref.Slot, &f.record)
 					}
 				}
 			}

@@ -27,12 +27,12 @@ func (sh *Shard) EachKeptTo(ctx context.Context, of WrittenSeries, visit func(mo
 		f.refs, kept = f.view.Refs(f.refs[:0], docs), kept[:0]
 		sh.reading(func() {
 			for i, ref := range f.refs {
-				if ref.Slot >= sh.table.End() {
+				if !sh.table.HasKey(ref.Slot, ref.Key) {
 					continue
 				}
 				rec := sh.table.Get(ref.Slot)
 				keepsToIt := rec.Running() && model.SameSource(rec.Via, of.Via) && !rec.Roams()
-				if rec.Key == ref.Key && !rec.Forgotten() && keepsToIt && rec.At >= seconds(of.From) {
+				if !rec.Forgotten() && keepsToIt && rec.At >= seconds(of.From) {
 					kept = append(kept, i)
 				}
 			}

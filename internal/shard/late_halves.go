@@ -10,9 +10,9 @@ import (
 // See journal/a-late-half.md.
 type lateHalves map[uint64]pair.Late
 
-// note records a write whose oldest point is at minT, and whose Passed is set.
-func (l lateHalves) note(rec *seriestable.Record, from *Origin, minT int64) {
-	if minT <= from.Passed && rec.ID.IsHalf() {
+// note records a write whose oldest point is at minT, which is behind its Passed.
+func (l lateHalves) note(rec seriestable.Record, from *Origin, minT int64) {
+	if rec.ID.IsHalf() {
 		serial := rec.Key.Serial()
 		l[serial] = l[serial].With(pair.Delay{From: minT, Until: from.Passed})
 	}

@@ -89,6 +89,9 @@ func TestASeriesFaresInABatchAsItWouldAlone(t *testing.T) {
 	for range 600 {
 		s.now += s.rng.Int64N(3) * s.rng.Int64N(8000)
 		batch := slices.Concat(s.randomScrapes("a"), s.randomScrapes("a"))[s.rng.IntN(2)*s.rng.IntN(6):]
+		if s.rng.IntN(4) == 0 {
+			batch = append(batch, batch[s.rng.IntN(len(batch)):]...)
+		}
 		from := Origin{Via: s.rng.Uint32N(3), At: s.now, Sender: model.SenderTag(s.rng.IntN(3)), Lasting: true}
 		var want []int
 		for i := range batch {
@@ -96,13 +99,17 @@ func TestASeriesFaresInABatchAsItWouldAlone(t *testing.T) {
 				want = append(want, i)
 			}
 		}
-		_, overlapping := together.AppendBySerial("a", from, batch, nil)
+		serials, unknown := together.Identify("a", batch, nil)
+		if len(unknown) > 0 || s.rng.IntN(4) == 0 {
+			serials = nil
+		}
+		_, overlapping := together.AppendBySerial("a", from, batch, serials)
 		require.True(t, slices.Equal(want, overlapping), "%v overlap, not %v", want, overlapping)
 		require.Equal(t, alone.Written("a"), together.Written("a"))
 		require.Equal(t, alone.ChangesSince("a", s.now-minute), together.ChangesSince("a", s.now-minute))
 		require.Equal(t, alone.Usage(), together.Usage())
 		for slot, rec := range alone.table.All() {
-			isSame := *rec == *together.table.Get(slot) && alone.table.Newest(slot) == together.table.Newest(slot)
+			isSame := *rec == together.table.Get(slot) && alone.table.Newest(slot) == together.table.Newest(slot)
 			if !isSame || !slices.Equal(alone.table.LivingFrom(rec.Lifetime), together.table.LivingFrom(rec.Lifetime)) {
 				t.Fatalf("slot %d has %+v, not %+v", slot, together.table.Get(slot), rec)
 			}
@@ -121,7 +128,7 @@ func TestASnapshotHasEachSeriesAsItWasAtTheCapture(t *testing.T) {
 		var want []seriestable.Record
 		for i := range uint32(1000) {
 			sh.Append("a", Origin{Via: 1, At: start}, []model.Series{point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i))})
-			want = append(want, *sh.table.Get(i))
+			want = append(want, sh.table.Get(i))
 		}
 		writeSnapshot := sh.Capture()
 		change(sh)

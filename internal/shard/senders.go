@@ -32,7 +32,7 @@ type Origin struct {
 }
 
 // noteOn updates what a series' record says of its sender, given a write with points from minT to maxT.
-func (from *Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT int64) {
+func (from *Origin) noteOn(rec *seriestable.Trail, s *model.Series, minT, maxT int64) {
 	at := seconds(from.At)
 	switch {
 	case minT > maxT: // It has no points.
@@ -57,7 +57,7 @@ func (from *Origin) noteOn(rec *seriestable.Record, s *model.Series, minT, maxT 
 }
 
 // countEnded must come before the write's noteOn.
-func (from *Origin) countEnded(rec *seriestable.Record) {
+func (from *Origin) countEnded(rec *seriestable.Trail) {
 	if from.Ended != nil && rec.Running() && model.SameSource(rec.Via, from.Via) {
 		*from.Ended++
 	}
@@ -86,9 +86,9 @@ func (sh *Shard) CountSeries(via uint32, since int64) map[string]SeriesCount {
 	defer sh.mu.RUnlock()
 	tallies := make([]seriestable.Tally, len(sh.tenantsByNumber))
 	limit := seconds(since)
-	for _, rec := range sh.table.All() {
+	for rec, n := range sh.table.Trails() {
 		if !rec.Forgotten() {
-			tallies[rec.Tenant].Add(rec, rec.Running() && (rec.Via == via || via == 0) && rec.At >= limit)
+			tallies[rec.Tenant].AddRun(rec, n, rec.Running() && (rec.Via == via || via == 0) && rec.At >= limit)
 		}
 	}
 	census := map[string]SeriesCount{}
@@ -124,7 +124,7 @@ type WrittenSeries = struct {
 	From, To int64
 }
 
-// CountRunning counts the series of each selection that have not ended. It reads the shard's series once.
+// CountRunning counts the series of each selection that have not ended. It reads the shard's rows once.
 func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -139,7 +139,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		slices.SortFunc(own, func(a, b int) int { return cmp.Compare(selections[a].Via, selections[b].Via) })
 	}
 	tallies, wholes := make([]seriestable.Tally, len(selections)), make([]seriestable.Tally, len(byTenant))
-	count := func(rec *seriestable.Record, n int, own []int, via uint32) {
+	count := func(rec *seriestable.Trail, n int, own []int, via uint32) {
 		first, _ := slices.BinarySearchFunc(own, via, func(i int, via uint32) int { return cmp.Compare(selections[i].Via, via) })
 		for _, i := range own[first:] {
 			if s := &selections[i]; s.Via != via {
@@ -149,7 +149,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 			}
 		}
 	}
-	for rec, n := range seriestable.Runs(sh.table.All()) {
+	for rec, n := range sh.table.Trails() {
 		own := byTenant[rec.Tenant]
 		if len(own) == 0 || rec.Forgotten() {
 			continue

@@ -310,12 +310,12 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 			r.knownHistory.Add(1)
 		}
 		if forgotten {
-			r.countForgotten(t, &rec)
+			r.countForgotten(t, &rec.Trail)
 			rec.Forget()
 		}
 		r.labels = append(r.labels, labels...)
+		rec.LimitNewest(t.newest)
 		ref := index.Ref{Key: rec.Key, Slot: r.table.Add(rec)}
-		r.table.LimitNewest(ref.Slot, t.newest)
 		if forgotten {
 			t.forgottenMaxT = max(t.forgottenMaxT, r.table.Newest(ref.Slot))
 		}

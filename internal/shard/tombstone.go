@@ -233,13 +233,13 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 			continue
 		}
 		if !rec.Forgotten() {
-			sh.countForgotten(t, rec)
+			sh.countForgotten(t, &rec.Trail)
 		}
 		// No search finds a series without a lifetime, and the next snapshot evicts one that was never written.
-		rec = sh.table.Edit(slot)
-		rec.Forget()
-		rec.Lifetime = seriestable.EmptyLifetime()
-		rec.At = 0
+		sh.table.Edit(slot, func(trail *seriestable.Trail) {
+			trail.Forget()
+			trail.Lifetime, trail.At = seriestable.EmptyLifetime(), 0
+		})
 	}
 }
 

@@ -6,7 +6,7 @@ import "github.com/harborlight/tidemark/internal/shard/seriestable"
 func (sh *Shard) ForgetRoaming() {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	for slot, rec := range sh.table.All() {
-		sh.table.Edit(slot).Habits = seriestable.NewHabits(rec.Habits.Sender(), 0)
+	for slot := range sh.table.All() {
+		sh.table.Edit(slot, func(trail *seriestable.Trail) { trail.Habits = seriestable.NewHabits(trail.Habits.Sender(), 0) })
 	}
 }

@@ -107,6 +107,13 @@ func (h *Head) endSegment(s *series) {
 // PrefetchAppend begins to fetch what an Append to each of a few slots will change.
 func (h *Head) PrefetchAppend(slots []uint32) { h.series.PrefetchAll(slots) }
 
+// PrefetchTimeline does so for a slot's timeline. It waits for what PrefetchAppend has begun to fetch.
+func (h *Head) PrefetchTimeline(slot uint32) {
+	if slot < h.series.Len() {
+		h.timelines.Prefetch(h.series.At(slot).timeline)
+	}
+}
+
 // Absorb appends the points of a later head.
 func (h *Head) Absorb(later *Head) {
 	var stream []byte

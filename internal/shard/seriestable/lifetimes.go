@@ -5,32 +5,41 @@ import "math"
 // slotsPerGroup is how many neighbouring slots share one bound on the ends of their series' lifetimes.
 const slotsPerGroup = 64
 
-// Extend makes a series' lifetime cover two timestamps. It is the only way in which a record's may grow.
-func (r *Table) Extend(slot uint32, minT, maxT int64) {
-	rec, newest, l := r.Edit(slot), r.newest.At(slot), Between(minT, maxT)
+// Extend makes a series' lifetime cover two timestamps.
+func (rec *Trail) Extend(minT, maxT int64) {
+	l := Between(minT, maxT)
 	if l.Last > rec.Lifetime.Last {
-		r.noteEnd(slot, l.Last)
-		*newest = uint16(maxT)
+		rec.beforeEnd = ^uint16(maxT)
 	} else if l.Last == rec.Lifetime.Last {
-		*newest = max(*newest, uint16(maxT))
+		rec.beforeEnd = min(rec.beforeEnd, ^uint16(maxT))
 	}
 	rec.Lifetime = rec.Lifetime.Union(l)
 }
 
 // Newest returns a timestamp that no point of a series is after. It is exact once the series has been extended beyond
 // the lifetime with which it was added.
-func (r *Table) Newest(slot uint32) int64 {
-	last := r.records.At(slot).Lifetime.Last
-	if last == math.MaxInt32 {
+func (rec *Trail) Newest() int64 {
+	if rec.Lifetime.Last == math.MaxInt32 {
 		return math.MaxInt64
 	}
-	return int64(last)<<tickBits | int64(*r.newest.At(slot))
+	return int64(rec.Lifetime.Last)<<tickBits | int64(^rec.beforeEnd)
 }
 
+// Newest is that of the series in a slot.
+func (r *Table) Newest(slot uint32) int64 { return r.rowAt(slot).Newest() }
+
 // LimitNewest says that no point of a series is after t.
-func (r *Table) LimitNewest(slot uint32, t int64) {
-	if tick(t) == r.records.At(slot).Lifetime.Last {
-		*r.newest.At(slot) = min(*r.newest.At(slot), uint16(t))
+func (rec *Trail) LimitNewest(t int64) {
+	if tick(t) == rec.Lifetime.Last {
+		rec.beforeEnd = max(rec.beforeEnd, ^uint16(t))
+	}
+}
+
+func (r *Table) noteEnds(slots []uint32, last int32) {
+	for i, slot := range slots {
+		if i == 0 || slot/slotsPerGroup != slots[i-1]/slotsPerGroup {
+			r.noteEnd(slot, last)
+		}
 	}
 }
 

@@ -8,8 +8,20 @@ import (
 
 // A Record is all that is kept about a series but its labels and points.
 type Record struct {
-	ID       model.SeriesID
-	Key      Key // zero in a free slot
+	ID  model.SeriesID
+	Key Key
+	Trail
+}
+
+// NewRecord returns that of a series which has not been written.
+func NewRecord(tenant uint32, id model.SeriesID, key Key) Record {
+	rec := Record{ID: id, Key: key, Trail: Trail{Tenant: tenant, Lifetime: EmptyLifetime()}}
+	rec.flags = flagsOf(id)
+	return rec
+}
+
+// A Trail is the part of a Record that series have in common if they have had the same writes.
+type Trail struct {
 	Lifetime Lifetime
 	Tenant   uint32
 	Via      uint32 // the intake that last wrote it, or Ended
@@ -18,45 +30,56 @@ type Record struct {
 	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
 	Lag    uint8
 	Habits Habits
+	// beforeEnd is how long before the end of its lifetime's last tick the newest point is.
+	beforeEnd uint16
 }
 
-// The flags of a Record, which has no room for a second bool.
+// The flags of a Trail.
 const (
 	forgotten = 1 << iota
 	shared
 	history
+	// delta repeats a bit of the ID, so that series in one row react alike to a write.
+	delta
 )
 
+func flagsOf(id model.SeriesID) uint8 {
+	if id.IsDelta() {
+		return delta
+	}
+	return 0
+}
+
 // Forgotten reports whether the series can't be found by its ID. Queries still find it in memory until it is evicted.
-func (rec *Record) Forgotten() bool { return rec.flags&forgotten != 0 }
+func (rec *Trail) Forgotten() bool { return rec.flags&forgotten != 0 }
 
 // Forget makes the series Forgotten.
-func (rec *Record) Forget() { rec.flags |= forgotten }
+func (rec *Trail) Forget() { rec.flags |= forgotten }
 
 // Shared reports whether the series is a delta to which more than one source has added. Unlike the roaming score this
 // never fades, since it matters most when one of the sources has been silent for long.
-func (rec *Record) Shared() bool { return rec.flags&shared != 0 }
+func (rec *Trail) Shared() bool { return rec.flags&shared != 0 }
 
 // Share makes the series Shared.
-func (rec *Record) Share() { rec.flags |= shared }
+func (rec *Trail) Share() { rec.flags |= shared }
 
 // IsHistory reports whether only backfill has written the series, and only old points.
-func (rec *Record) IsHistory() bool { return rec.flags&history != 0 }
+func (rec *Trail) IsHistory() bool { return rec.flags&history != 0 }
 
 // SetHistory changes that.
-func (rec *Record) SetHistory(is bool) {
+func (rec *Trail) SetHistory(is bool) {
 	if rec.flags &^= history; is {
 		rec.flags |= history
 	}
 }
 
 // IsActive reports whether the series counts towards its tenant's limits.
-func (rec *Record) IsActive() bool { return rec.flags&(forgotten|history) == 0 }
+func (rec *Trail) IsActive() bool { return rec.flags&(forgotten|history) == 0 }
 
 // Ended takes the place of the intake in a series whose last point is a stale marker, since nobody need wait for it.
 const Ended = math.MaxUint32
 
-// Habits are a sender's tag and a roaming score, packed so that a Record stays at 48 bytes.
+// Habits are a sender's tag and a roaming score, packed into two bytes.
 type Habits uint16
 
 // MaxRoaming bounds the roaming score.
@@ -76,8 +99,8 @@ func (h Habits) Sender() model.SenderTag { return model.SenderTag(h / (MaxRoamin
 func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 
 // Note records a write through an intake.
-func (rec *Record) Note(via, at uint32) {
-	if rec.ID.IsDelta() && rec.Via != 0 && !model.SameSource(via, rec.Via) {
+func (rec *Trail) Note(via, at uint32) {
+	if rec.flags&delta != 0 && rec.Via != 0 && !model.SameSource(via, rec.Via) {
 		rec.Share()
 	}
 	roaming := max(rec.Habits.Roaming()-1, 0)
@@ -94,7 +117,7 @@ func (rec *Record) Note(via, at uint32) {
 
 // NoteAmongSites is Note for a log in which sources may be sites. One sender's series changes site when that is found,
 // or moves. So within a common source, only a habit of changing shows that a delta is shared.
-func (rec *Record) NoteAmongSites(via, at uint32) {
+func (rec *Trail) NoteAmongSites(via, at uint32) {
 	mayBeOneSender := !rec.Shared() && model.WithSites(via) == model.WithSites(rec.Via) && !rec.Roams()
 	if rec.Note(via, at); mayBeOneSender {
 		rec.flags &^= shared
@@ -102,7 +125,7 @@ func (rec *Record) NoteAmongSites(via, at uint32) {
 }
 
 // NoteSender takes the tag of a write through an intake. It must come before that write's Note.
-func (rec *Record) NoteSender(sender model.SenderTag) {
+func (rec *Trail) NoteSender(sender model.SenderTag) {
 	if rec.Via != 0 {
 		sender = sender.Common(rec.Habits.Sender())
 	}
@@ -110,20 +133,20 @@ func (rec *Record) NoteSender(sender model.SenderTag) {
 }
 
 // NoteLag takes the age of a write's oldest point. It must come before that write's Note.
-func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
+func (rec *Trail) NoteLag(at uint32, ageSeconds int64) {
 	left := int64(rec.Lag) - (int64(at) - int64(rec.At))
 	rec.Lag = uint8(min(max(left, ageSeconds, 0), math.MaxUint8))
 }
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
 // takes more than one change, since a sender with one address sees one whenever it is pointed at another node.
-func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
+func (rec *Trail) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
 
 // MayRoam is the first sign of that habit: a change within the series' first four writes, or two within any four.
-func (rec *Record) MayRoam() bool { return rec.Habits.Roaming() > roamingStep }
+func (rec *Trail) MayRoam() bool { return rec.Habits.Roaming() > roamingStep }
 
 // Running reports whether the series was last written through an intake, and has not ended.
-func (rec *Record) Running() bool { return rec.Via != 0 && rec.Via != Ended }
+func (rec *Trail) Running() bool { return rec.Via != 0 && rec.Via != Ended }
 
 // A Tally counts one tenant's series that were last written through one intake.
 type Tally struct {
@@ -137,10 +160,10 @@ type Tally struct {
 }
 
 // Add counts a series of the tenant, which may be one of those that came through the intake.
-func (t *Tally) Add(rec *Record, through bool) { t.AddRun(rec, 1, through) }
+func (t *Tally) Add(rec *Record, through bool) { t.AddRun(&rec.Trail, 1, through) }
 
 // AddRun is Add for n series that were written alike.
-func (t *Tally) AddRun(rec *Record, n int, through bool) {
+func (t *Tally) AddRun(rec *Trail, n int, through bool) {
 	if rec.Via != 0 {
 		t.all += n
 		if rec.Roams() {

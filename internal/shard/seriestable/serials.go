@@ -65,9 +65,26 @@ func (r *Table) runsUpTo(serial uint64) int {
 
 // Holds reports whether a slot has a tenant's known series with this serial number.
 func (r *Table) Holds(slot, tenant uint32, serial uint64) bool {
-	if slot >= r.records.Len() {
-		return false
-	}
-	rec := r.records.At(slot)
-	return rec.Key != 0 && rec.Key.Serial() == serial && rec.Tenant == tenant && !rec.Forgotten()
+	return slot < r.rowOf.Len() && r.rowAt(slot).isKnownOf(tenant) && r.rowAt(slot).serialOf(slot) == serial
 }
+
+// KeepHeld replaces by NoSlot each of the slots from SlotsOf for which Holds is false.
+func (r *Table) KeepHeld(slots []uint32, tenant uint32, serials []uint64) {
+	number, known, base := uint32(noRow), false, uint64(0)
+	for i, slot := range slots {
+		if slot >= r.rowOf.Len() {
+			slots[i] = NoSlot
+			continue
+		}
+		if own := *r.rowOf.At(slot); own != number {
+			in := r.rows.At(own)
+			number, known, base = own, in.isKnownOf(tenant), in.serialOf(0)
+		}
+		if !known || base+uint64(slot) != serials[i] {
+			slots[i] = NoSlot
+		}
+	}
+}
+
+// Serial returns the serial number of the series in a slot.
+func (r *Table) Serial(slot uint32) uint64 { return r.rowAt(slot).serialOf(slot) }

@@ -22,7 +22,7 @@ func TestOneSeriesMayHaveAnyNumberOfIncarnations(t *testing.T) {
 	var bytesForOne int64
 	for serial := range uint64(incarnations) {
 		if serial > 0 {
-			table.Edit(slots[serial-1]).Forget()
+			table.Edit(slots[serial-1], (*Trail).Forget)
 		}
 		slots = append(slots, table.Add(Record{ID: id, Key: NewKey(nil, serial+1)}))
 		if serial == 0 {
@@ -56,14 +56,14 @@ func TestAFrozenTableStaysAsItWasWhileTheTableChanges(t *testing.T) {
 				table.Remove(slot)
 				delete(records, slot)
 			} else if chosen {
-				table.Extend(slot, 0, int64(serial)<<tickBits)
-				records[slot] = *table.Get(slot)
+				table.Edit(slot, func(trail *Trail) { trail.Extend(0, int64(serial)<<tickBits) })
+				records[slot] = table.Get(slot)
 			}
 		}
 		table.Shrink()
 		for range rng.IntN(2) * rng.IntN(400) {
 			serial++
-			rec := Record{ID: model.SeriesID{Hi: serial}, Key: NewKey(nil, serial)}
+			rec := NewRecord(0, model.SeriesID{Hi: serial}, NewKey(nil, serial))
 			records[table.Add(rec)] = rec
 		}
 	}

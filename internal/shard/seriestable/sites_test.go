@@ -12,7 +12,7 @@ import (
 func TestADeltaIsNotSharedBecauseItsSiteIsFoundOrMoves(t *testing.T) {
 	sources := map[rune]string{'c': "lb", 'a': "lb from 192.0.2.1", 'b': "lb from site=b", 'o': "other"}
 	for writes, shared := range map[string]bool{"caaaaa": false, "aaaaacaaaa": false, "aaabbb": false, "abab": true, "ao": true} {
-		rec := Record{ID: model.SeriesID{Hi: math.MaxUint64}}
+		rec := NewRecord(0, model.SeriesID{Hi: math.MaxUint64}, 0)
 		for i, source := range writes {
 			rec.NoteAmongSites(model.SourceID(sources[source]), uint32(i))
 		}
