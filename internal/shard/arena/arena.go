@@ -33,6 +33,11 @@ type Buffer struct {
 // Empty reports whether nothing was ever appended.
 func (r Buffer) Empty() bool { return r.level == 0 }
 
+// HasNewLongPiece reports whether r has begun one of the longest pieces in one short append, before which it was equal to earlier.
+func (r Buffer) HasNewLongPiece(earlier Buffer) bool {
+	return r.level == topLevel && r.room > earlier.room
+}
+
 // An Arena holds up to 4 GiB. The zero Arena is empty.
 type Arena struct{ bytes []byte }
 
@@ -66,21 +71,26 @@ func (a *Arena) extend(pool *slab.Pool, r *Buffer) {
 }
 
 // Read appends the contents of r to dst.
-func (a *Arena) Read(dst []byte, r Buffer) []byte {
+func (a *Arena) Read(dst []byte, r Buffer) []byte { return a.ReadSince(dst, Buffer{}, r) }
+
+// ReadSince appends to dst what r has gained since it was equal to earlier.
+func (a *Arena) ReadSince(dst []byte, earlier, r Buffer) []byte {
 	if r.Empty() {
 		return dst
 	}
-	for at, level := r.head, uint8(1); ; level = min(level+1, topLevel) {
-		end := at + uint32(payload(level))
-		if r.tail <= end {
-			return append(dst, a.bytes[at:r.tail]...)
-		}
+	at, end, level := earlier.tail, earlier.tail+uint32(earlier.room), earlier.level
+	if earlier.Empty() {
+		at, end, level = r.head, r.head+uint32(payload(1)), 1
+	}
+	for r.tail > end {
+		dst = append(dst, a.bytes[at:end]...)
+		at, level = binary.LittleEndian.Uint32(a.bytes[end:]), min(level+1, topLevel)
+		end = at + uint32(payload(level))
 		if level == topLevel && len(dst) >= longString && cap(dst)-len(dst) < payload(topLevel) {
 			dst = slices.Grow(dst, a.lengthFrom(at, r))
 		}
-		dst = append(dst, a.bytes[at:end]...)
-		at = binary.LittleEndian.Uint32(a.bytes[end:])
 	}
+	return append(dst, a.bytes[at:r.tail]...)
 }
 
 // The copy of a string of over longString bytes is allocated at once. Growing it would leave several times its size in garbage.

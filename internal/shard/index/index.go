@@ -65,6 +65,10 @@ type version struct {
 	byText   hashtab.Table
 	lists    arena.Arena
 	removed  int
+	// bookmarks are those of the long lists, by pair.
+	bookmarks     map[uint32][]bookmark
+	bookmarkCount int
+	sorted        sortedNames
 	// lastPairs are those of the last doc.
 	lastPairs []uint32
 }
@@ -85,7 +89,7 @@ type pair struct {
 
 // An opening sums up how a value begins, with a byte of hash for each of its first eight runs of four bytes. Dashboards
 // often ask for pod=~"checkout-.*" among hundreds of thousands of pods. The openings lie side by side, so they rule out
-// nearly all of those without the two cache misses that reading a value costs.
+// nearly all of those that have yet to be sorted, without the two cache misses that reading a value costs.
 type opening uint64
 
 // openingOf also returns a mask for the part that every longer value with this prefix shares.
@@ -155,7 +159,7 @@ func (ix *Index) add(e *version, owner uint32, entry Entry) {
 		} else {
 			id = ix.internPair(e, text)
 		}
-		e.pairs[id].add(ix.pool, &e.lists, d)
+		e.addToList(ix.pool, id, d)
 		numbers, ids = binary.AppendUvarint(numbers, uint64(id)), append(ids, id)
 		l = rest
 	}
@@ -181,7 +185,7 @@ func (ix *Index) internPair(e *version, text model.Labels) uint32 {
 		name, _, _, _ := text.Next()
 		nameID, _ := ix.intern(e, model.AppendLabel(buf[:0], name, nil))
 		e.pairs[id].name = nameID
-		e.pairs[nameID].add(ix.pool, &e.lists, id)
+		e.addToList(ix.pool, nameID, id)
 	}
 	return id
 }
@@ -322,5 +326,6 @@ func (ix *Index) Bytes() int64 {
 	defer ix.mu.RUnlock()
 	e := ix.current
 	return slab.Bytes(e.docs) + slab.Bytes(e.owners) + slab.Bytes(e.forward) + slab.Bytes(e.pairs) +
-		slab.Bytes(e.openings) + slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes()
+		slab.Bytes(e.openings) + slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes() +
+		bytesPerBookmark*int64(e.bookmarkCount) + e.sorted.bytes.Load()
 }

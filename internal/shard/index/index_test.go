@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -82,6 +83,67 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 	}
 }
 
+// The lists here are long enough for bookmarks, and the names have enough values to be sorted in several parts.
+func TestSearchesOfAGrowingIndexAgreeWithTryingEverySeries(t *testing.T) {
+	for seed := range uint64(2) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		ix := New(&slab.Pool{}, new(atomic.Int64), seed)
+		var all []map[string]string
+		word := func() string {
+			return fmt.Sprint([]string{"a", "ap", "api-", "app-", "web-é"}[rng.IntN(5)], rng.IntN(400))
+		}
+		draw := []func() *labels.Matcher{
+			func() *labels.Matcher {
+				return labels.MustNewMatcher(labels.MatchEqual, "metric", fmt.Sprint(rng.IntN(3)))
+			},
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchRegexp, "metric", "0|2") },
+			func() *labels.Matcher {
+				return labels.MustNewMatcher(labels.MatchEqual, "zone", fmt.Sprint(rng.IntN(4)))
+			},
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchEqual, "service", word()) },
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchRegexp, "service", word()+".*") },
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchRegexp, "host", word()+".*") },
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchRegexp, "host", word()+"-.*7") },
+			func() *labels.Matcher { return labels.MustNewMatcher(labels.MatchRegexp, "host", word()[:1]+".+") },
+		}
+		for _, hosts := range []int{200, 200, 9000, 1, 300, 2000} {
+			for range hosts {
+				service, zone := word(), fmt.Sprint(rng.IntN(4))
+				host := fmt.Sprint(service, "-", len(all))
+				for range 1 + rng.IntN(4) {
+					l := map[string]string{"host": host, "metric": fmt.Sprint(rng.IntN(3)), "service": service, "zone": zone}
+					ix.Add(0, []Entry{{Labels: model.FromStrings("host", host, "metric", l["metric"], "service", service, "zone", zone)}})
+					all = append(all, l)
+				}
+			}
+			var searching sync.WaitGroup
+			v := ix.View()
+			for range 20 {
+				matchers := []*labels.Matcher{draw[rng.IntN(3)](), draw[rng.IntN(len(draw))](), draw[rng.IntN(len(draw))]()}[rng.IntN(2):]
+				from := rng.IntN(2) * rng.IntN(len(all))
+				searching.Go(func() {
+					var want []Doc
+					for d := from; d < len(all); d++ {
+						if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(all[d][m.Name]) }) {
+							want = append(want, Doc(d))
+						}
+					}
+					var s Search
+					assert.NoError(t, s.matchFrom(t.Context(), v, Doc(from), matchers))
+					assert.True(t, slices.Equal(want, s.docs), "seed %d: %v from %d", seed, matchers, from)
+				})
+				if rng.IntN(3) == 0 {
+					searching.Wait()
+				}
+			}
+			searching.Wait()
+			v.Close()
+		}
+		require.NotEmpty(t, ix.current.bookmarks)
+		require.NotZero(t, ix.current.sorted.bytes.Load())
+	}
+}
+
 func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 	var pool slab.Pool
 	var all atomic.Int64
@@ -135,6 +197,9 @@ func BenchmarkMatch(b *testing.B) {
 	for host := range hosts {
 		n := rng.IntN(hosts / 20)
 		service := fmt.Sprintf("%s-%d", kinds[n%len(kinds)], n)
+		if host == 1 {
+			service = "checkout-850"
+		}
 		zone := fmt.Sprint(rng.IntN(15))
 		entries := make([]Entry, seriesPerHost)
 		for i := range entries {
@@ -147,6 +212,8 @@ func BenchmarkMatch(b *testing.B) {
 	v := ix.View()
 	defer v.Close()
 	for name, selector := range map[string]string{
+		"one-host":        `m1{host="checkout-850-1"}`,
+		"service":         `m1{service="checkout-850"}`,
 		"hosts-by-prefix": `m1{host=~"checkout-850-.*"}`,
 		"one-for-each":    `up{host=~"checkout-850-.*"}`,
 		"one-of-a-kind":   `up{host=~"checkout-.*"}`,
@@ -158,8 +225,17 @@ func BenchmarkMatch(b *testing.B) {
 		require.NoError(b, err)
 		b.Run(name, func(b *testing.B) {
 			var s Search
+			for range hosts / mostSortedAtOnce {
+				require.NoError(b, s.Match(b.Context(), v, []model.Partition{0}, matchers))
+			}
 			for b.Loop() {
 				require.NoError(b, s.Match(b.Context(), v, []model.Partition{0}, matchers))
+			}
+		})
+		b.Run(name+"-among-the-newest", func(b *testing.B) {
+			var s Search
+			for b.Loop() {
+				require.NoError(b, s.matchFrom(b.Context(), v, (hosts-20)*seriesPerHost, matchers))
 			}
 		})
 	}
@@ -175,7 +251,7 @@ func TestAReaderThatPanicsReleasesTheIndex(t *testing.T) {
 		"listing": func() { _ = v.NewListing(nil, nil, nil).test(t.Context(), []Doc{1}) },
 		"list":    func() { (&Search{view: v}).readList(nil, 1) },
 		"owners":  func() { (&Search{view: v, docs: []Doc{1}}).keepOwned() },
-		"prefix":  func() { v.keepPossible([]uint32{1}, 0, 0) },
+		"prefix":  func() { v.keepPossible([]uint32{1}, "") },
 	} {
 		require.Panics(t, read, name)
 		require.True(t, ix.mu.TryLock(), "the index is still locked after a panic in %s", name)

@@ -25,8 +25,8 @@ type list struct {
 	stored arena.Buffer
 }
 
-// add appends a number, which must be above the last.
-func (l *list) add(pool *slab.Pool, lists *arena.Arena, n uint32) {
+// add appends a number, which must be above the last. It reports whether the list is now worth a bookmark.
+func (l *list) add(pool *slab.Pool, lists *arena.Arena, n uint32) (isBookmark bool) {
 	if l.count > 0 && n == l.last+1 {
 		l.more++
 	} else {
@@ -35,20 +35,26 @@ func (l *list) add(pool *slab.Pool, lists *arena.Arena, n uint32) {
 		if l.more > 0 {
 			entry = binary.AppendUvarint(entry, uint64(l.more))
 		}
+		before := l.stored
 		lists.Append(pool, &l.stored, entry)
-		l.more = 0
+		l.more, isBookmark = 0, l.stored.HasNewLongPiece(before)
 	}
 	l.last = n
 	l.count++
+	return isBookmark
 }
 
-// appendRuns appends the runs of a list, given its stored bytes and its field more.
-func appendRuns(dst []run, stored []byte, more uint32) []run {
-	if len(stored) == 0 {
-		return dst
+// appendRuns appends the runs of a list from a bookmark on, given the bytes that it has stored since, and its field more.
+func appendRuns(dst []run, from bookmark, stored []byte, more uint32) []run {
+	var step uint64
+	start, i := from.number, 0
+	if from.stored.Empty() {
+		if len(stored) == 0 {
+			return dst
+		}
+		step, i = uvarintAt(stored, 0)
+		start = uint32(step >> 1)
 	}
-	step, i := uvarintAt(stored, 0)
-	start := uint32(step >> 1)
 	for i < len(stored) {
 		last := start
 		step, i = uvarintAt(stored, i)

@@ -171,10 +171,14 @@ func (s *Search) narrow(ctx context.Context) error {
 	if s.from > 0 && slices.ContainsFunc(s.terms, s.hasOnlyEarlier) {
 		return nil
 	}
+	recent := unlisted
+	if s.from > 0 {
+		recent = s.view.Len() - int(s.from)
+	}
 	for i := range s.terms {
 		// Listing ends once the lists are several times as long as the docs that they could rule out.
-		if t := &s.terms[i]; t.required && t.cost == unlisted && len(s.pairs)/4 < cheapest {
-			if err := s.listValues(ctx, t, cheapest); err != nil {
+		if t, docs := &s.terms[i], min(cheapest, recent); t.required && t.cost == unlisted && len(s.pairs)/4 < docs {
+			if err := s.listValues(ctx, t, docs); err != nil {
 				return err
 			}
 			cheapest = min(cheapest, t.cost)
@@ -185,13 +189,13 @@ func (s *Search) narrow(ctx context.Context) error {
 	if cheapest == unlisted {
 		s.docs = s.view.scan(s.docs, s.from, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
-		s.found = dropBefore(s.union(s.found[:0], rest[0].pairs), s.from)
+		s.found = s.union(s.found[:0], rest[0].pairs, s.from)
 		// Reading a list costs at most a twentieth as much, for each doc, as reading labels.
 		for rest = rest[1:]; len(rest) > 0 && rest[0].cost < 20*countNumbers(s.found); rest = rest[1:] {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			s.listed = s.union(s.listed[:0], rest[0].pairs)
+			s.listed = s.union(s.listed[:0], rest[0].pairs, s.found[0].start)
 			s.found, s.both = intersect(s.both[:0], s.found, s.listed), s.found
 		}
 		s.docs = appendNumbers(s.docs, s.found)
@@ -234,19 +238,23 @@ func (s *Search) keepOwned() {
 
 // listValues tries a term on every value of its name that it could accept. It leaves the term unlisted if that would be
 // more work than trying it on so many docs.
-func (s *Search) listValues(ctx context.Context, t *term, docs int) error {
+func (s *Search) listValues(ctx context.Context, t *term, docs int) (err error) {
 	// Ruling out so many values by their openings costs less than reading the labels of one doc.
 	const openingsPerDoc = 8
-	var want, mask opening
+	var prefix string
 	if t.matcher.Type == labels.MatchRegexp {
-		want, mask = openingOf([]byte(t.matcher.Prefix()))
+		prefix = t.matcher.Prefix()
 	}
-	if t.values >= docs && (mask == 0 || t.values/openingsPerDoc >= docs) {
+	switch {
+	case prefix != "" && t.values > leastUnsorted && s.view.sorted.unsorted(t.name, t.values)/openingsPerDoc < docs:
+		s.spare, err = s.withPrefix(ctx, s.spare[:0], t.name, prefix, docs)
+	case t.values < docs || (prefix != "" && t.values/openingsPerDoc < docs):
+		s.spare = s.view.keepPossible(s.readList(s.spare[:0], t.name), prefix)
+	default:
 		return nil
 	}
-	s.spare = s.view.keepPossible(s.readList(s.spare[:0], t.name), want, mask)
-	if len(s.spare) >= docs {
-		return nil
+	if err != nil || len(s.spare) >= docs {
+		return err
 	}
 	start := len(s.pairs)
 	t.cost = 0
@@ -271,8 +279,9 @@ func (s *Search) listValues(ctx context.Context, t *term, docs int) error {
 	return nil
 }
 
-// keepPossible drops from some pairs most of those whose values lack a prefix, given its opening.
-func (v View) keepPossible(pairs []uint32, want, mask opening) []uint32 {
+// keepPossible drops from some pairs most of those whose values lack a prefix.
+func (v View) keepPossible(pairs []uint32, prefix string) []uint32 {
+	want, mask := openingOf([]byte(prefix))
 	kept := pairs[:0]
 	for some := range slices.Chunk(pairs, 32*seriesPerLock) {
 		v.reading(func() {
@@ -311,26 +320,16 @@ func (b *batch) add(e *version, id uint32) {
 func (b *batch) value(l label) []byte { return b.values[l.start:l.end] }
 
 func (s *Search) readList(dst []uint32, id uint32) []uint32 {
-	s.listed = s.readRuns(s.listed[:0], id)
+	s.listed = s.readRuns(s.listed[:0], id, 0)
 	return appendNumbers(dst, s.listed)
 }
 
-func (s *Search) readRuns(dst []run, id uint32) []run {
-	v := s.view
-	var l list
-	v.reading(func() {
-		l = v.pairs[id].list
-		s.text = v.lists.Read(s.text[:0], l.stored)
-	})
-	return appendRuns(dst, s.text, l.more)
-}
-
-// union fills the empty dst with the docs that have any of some distinct pairs of one name, ascending.
-func (s *Search) union(dst []run, pairs []uint32) []run {
+// union fills the empty dst, ascending, with the docs from one on that have any of some distinct pairs of one name.
+func (s *Search) union(dst []run, pairs []uint32, from Doc) []run {
 	for _, id := range pairs {
-		dst = s.readRuns(dst, id)
+		dst = s.readRuns(dst, id, from)
 	}
-	if len(pairs) < 2 {
+	if len(pairs) < 2 || len(dst) == 0 {
 		return dst
 	}
 	return s.sorter.sort(dst)
