@@ -231,11 +231,9 @@ func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot
 		p.reading(func() {
 			p.table.Prefetch(slots)
 			for j, ref := range refs {
-				if more && p.table.HasKey(ref.Slot, ref.Key) {
-					if f.record = p.table.Get(ref.Slot); f.record.Lifetime.Overlaps(during) {
-						p.tenant = f.record.Tenant
-						more = visit(from+j, ref.Slot, &f.record)
-					}
+				if more && p.table.ReadLiving(&f.record, ref.Slot, ref.Key, during) {
+					p.tenant = f.record.Tenant
+					more = visit(from+j, ref.Slot, &f.record)
 				}
 			}
 		})

@@ -67,8 +67,9 @@ func (sh *Shard) prefetchRead(slots []uint32) {
 	if sh.closed {
 		return
 	}
+	sh.table.PrefetchRowNumbers(slots)
 	for _, g := range sh.heads {
 		g.PrefetchStreams(slots)
 	}
-	sh.table.Prefetch(slots)
+	sh.table.PrefetchRows(slots)
 }

@@ -56,9 +56,7 @@ type Index struct {
 type version struct {
 	number   uint64       // of the copies before it
 	users    atomic.Int32 // the Index while it is current, and each View
-	docs     []doc
-	owners   []uint32 // by Doc: its partition plus one, or zero once removed
-	forward  []byte   // for each doc in turn, the numbers of its pairs as varints
+	docs     docTable
 	pairs    []pair
 	openings []opening // by pair
 	text     []byte    // the pairs, as they appear in model.Labels
@@ -71,12 +69,6 @@ type version struct {
 	sorted        sortedNames
 	// lastPairs are those of the last doc.
 	lastPairs []uint32
-}
-
-type doc struct {
-	key     seriestable.Key
-	slot    uint32
-	forward uint32
 }
 
 // A pair is a label with a list of the docs that have it. A name is kept as a
@@ -145,25 +137,23 @@ func (ix *Index) changing(step func()) {
 }
 
 func (ix *Index) add(e *version, owner uint32, entry Entry) {
-	d := Doc(len(e.docs))
-	e.docs = slab.Append(ix.pool, e.docs, doc{entry.Key, entry.Slot, uint32(len(e.forward))})
-	e.owners = slab.Append(ix.pool, e.owners, owner)
-	var buf [128]byte
-	numbers, ids := buf[:0], make([]uint32, 0, 32)
+	d, ids, newTarget := Doc(e.docs.len()), make([]uint32, 0, 32), false
 	for l, likely := entry.Labels, e.lastPairs; len(l) > 0; {
-		_, _, rest, _ := l.Next()
+		name, _, rest, _ := l.Next()
 		text := l[:len(l)-len(rest)]
 		var id uint32
 		if i := e.positionOf(text, likely); i >= 0 {
 			id, likely = likely[i], likely[i+1:]
+			// This is the second series in a row of a target that the row of docs does not name.
+			newTarget = newTarget || (model.IsTargetLabel(name) && e.docs.lacks(id))
 		} else {
 			id = ix.internPair(e, text)
 		}
 		e.addToList(ix.pool, id, d)
-		numbers, ids = binary.AppendUvarint(numbers, uint64(id)), append(ids, id)
+		ids = append(ids, id)
 		l = rest
 	}
-	e.forward = slab.Append(ix.pool, e.forward, numbers...)
+	e.docs.add(ix.pool, owner, entry.Ref, ids, newTarget)
 	e.lastPairs = append(e.lastPairs[:0], ids...)
 }
 
@@ -216,32 +206,9 @@ func (e *version) textOf(id uint32) model.Labels {
 	return e.text[p.text:][:p.size]
 }
 
-// pairsOf appends the numbers of a doc's pairs to dst.
-func (e *version) pairsOf(dst []uint32, d Doc) []uint32 {
-	end := len(e.forward)
-	if int(d)+1 < len(e.docs) {
-		end = int(e.docs[d+1].forward)
-	}
-	return appendVarints(dst, e.forward[e.docs[d].forward:end])
-}
-
-func appendVarints(dst []uint32, data []byte) []uint32 {
-	var n, shift uint32
-	for _, b := range data {
-		n |= uint32(b&0x7f) << (shift & 31)
-		shift += 7
-		if b < 0x80 {
-			dst = append(dst, n)
-			n = 0
-			shift = 0
-		}
-	}
-	return dst
-}
-
 func (e *version) labels(dst []byte, d Doc) model.Labels {
 	var buf [32]uint32
-	for _, id := range e.pairsOf(buf[:0], d) {
+	for _, id := range e.docs.pairsOf(buf[:0], d) {
 		dst = append(dst, e.textOf(id)...)
 	}
 	return dst
@@ -259,8 +226,8 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	for some := range slices.Chunk(docs, seriesPerLock) {
 		ix.changing(func() {
 			for _, d := range some {
-				if gone(e.docs[d].key) {
-					e.owners[d] = 0
+				if gone(e.docs.refOf(d).Key) {
+					e.docs.remove(d)
 					e.removed++
 				}
 			}
@@ -268,7 +235,7 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	}
 	ix.count(before - e.removed)
 	ix.mu.RLock()
-	wasteful := e.removed > len(e.docs)/4
+	wasteful := e.removed > e.docs.len()/4
 	ix.mu.RUnlock()
 	if wasteful {
 		ix.rebuild(e)
@@ -282,14 +249,13 @@ func (ix *Index) rebuild(old *version) {
 	var next Doc
 	var buf model.Labels
 	copySome := func(n int) (left int) {
-		for ; n > 0 && int(next) < len(old.docs); n, next = n-1, next+1 {
-			if owner := old.owners[next]; owner != 0 {
-				d := old.docs[next]
+		for ; n > 0 && int(next) < old.docs.len(); n, next = n-1, next+1 {
+			if owner := old.docs.ownerOf(next); owner != 0 {
 				buf = old.labels(buf[:0], next)
-				ix.add(fresh, owner, Entry{Ref{d.key, d.slot}, buf})
+				ix.add(fresh, owner, Entry{old.docs.refOf(next), buf})
 			}
 		}
-		return len(old.docs) - int(next)
+		return old.docs.len() - int(next)
 	}
 	// Writers get one turn for each of these, and add at most a batch in it.
 	copyInOneTurn := func() (left int) {
@@ -300,7 +266,7 @@ func (ix *Index) rebuild(old *version) {
 	for copyInOneTurn() > 0 {
 	}
 	ix.changing(func() {
-		copySome(len(old.docs))
+		copySome(old.docs.len())
 		ix.current = fresh
 	})
 	old.release(ix.pool)
@@ -310,9 +276,7 @@ func (e *version) release(pool *slab.Pool) {
 	if e.users.Add(-1) > 0 {
 		return
 	}
-	slab.Free(pool, e.docs)
-	slab.Free(pool, e.owners)
-	slab.Free(pool, e.forward)
+	e.docs.free(pool)
 	slab.Free(pool, e.pairs)
 	slab.Free(pool, e.openings)
 	slab.Free(pool, e.text)
@@ -325,7 +289,6 @@ func (ix *Index) Bytes() int64 {
 	ix.mu.RLock()
 	defer ix.mu.RUnlock()
 	e := ix.current
-	return slab.Bytes(e.docs) + slab.Bytes(e.owners) + slab.Bytes(e.forward) + slab.Bytes(e.pairs) +
-		slab.Bytes(e.openings) + slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes() +
+	return e.docs.bytes() + slab.Bytes(e.pairs) + slab.Bytes(e.openings) + slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes() +
 		bytesPerBookmark*int64(e.bookmarkCount) + e.sorted.bytes.Load()
 }

@@ -68,7 +68,7 @@ func (k *Kept) Labels(dst []byte, group uint32) model.Labels {
 func (v View) changes() (length, removals int64) {
 	v.ix.mu.RLock()
 	defer v.ix.mu.RUnlock()
-	return int64(len(v.docs)), int64(v.removed)
+	return int64(v.docs.len()), int64(v.removed)
 }
 
 // isTrueOf reports whether a search of the view would find the same series. It looks only at what has changed.
@@ -85,7 +85,7 @@ func (k *Kept) isTrueOf(ctx context.Context, v View, s *Search, matchers []*labe
 	}
 	if k.removals.Load() < removals {
 		isWhole := true
-		v.each(k.docs, func(d Doc) { isWhole = isWhole && v.owners[d] != 0 })
+		v.each(k.docs, func(d Doc) { isWhole = isWhole && !v.docs.isRemoved(d) })
 		if !isWhole {
 			return false, nil
 		}
@@ -109,8 +109,8 @@ func (a keptSeries) compare(b keptSeries) int {
 func (v View) living(docs []Doc) []keptSeries {
 	found := make([]keptSeries, 0, len(docs))
 	v.each(docs, func(d Doc) {
-		if v.owners[d] != 0 {
-			found = append(found, keptSeries{Ref: Ref{v.docs[d].key, v.docs[d].slot}, doc: d, owner: v.owners[d]})
+		if !v.docs.isRemoved(d) {
+			found = append(found, keptSeries{Ref: v.docs.refOf(d), doc: d, owner: v.docs.ownerOf(d)})
 		}
 	})
 	return found
@@ -155,7 +155,7 @@ func (k *Kept) merge(ctx context.Context, v View, old *Kept, added []keptSeries)
 	for from := 0; from < len(old.docs); from += seriesPerLock {
 		v.reading(func() {
 			for n := from; n < min(from+seriesPerLock, len(old.docs)); n++ {
-				series := keptSeries{Ref: old.refs[n], doc: old.docs[n], owner: v.owners[old.docs[n]]}
+				series := keptSeries{Ref: old.refs[n], doc: old.docs[n], owner: v.docs.ownerOf(old.docs[n])}
 				if series.owner == 0 {
 					continue
 				}

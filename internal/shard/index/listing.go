@@ -54,7 +54,7 @@ func (v View) NewListing(
 func (v View) Len() int {
 	v.ix.mu.RLock()
 	defer v.ix.mu.RUnlock()
-	return len(v.docs)
+	return v.docs.len()
 }
 
 // Values returns a counter that has every value of a label that occurs, and other labels that do.
@@ -127,7 +127,7 @@ func (t *LabelCounter) has(pair uint32) bool { return int(pair) < len(t.counts) 
 // testEnds tests the oldest and the newest series that each pair has in the partitions, unless it is known to occur.
 func (l *Listing) testEnds(ctx context.Context, pairs []uint32) error {
 	v := l.search.view
-	owned := func(d Doc) bool { return l.search.rankOf(v.owners[d]) > 0 }
+	owned := func(d Doc) bool { return l.search.rankOf(v.docs.ownerOf(d)) > 0 }
 	var postings, ends []Doc
 	// The newest of all is known without reading the list, and nearly always settles it.
 	for some := range slices.Chunk(pairs, seriesPerLock) {
@@ -203,9 +203,12 @@ func (l *Listing) testAll(ctx context.Context) error {
 	for start, end := 0, v.Len(); start < end; start += docsPerBatch {
 		docs = docs[:0]
 		v.reading(func() {
-			for d := start; d < min(start+docsPerBatch, end); d++ {
-				if byRank[l.search.rankOf(v.owners[d])].Passes(v.docs[d].slot) {
-					docs = append(docs, Doc(d))
+			for row, in := range v.docs.rowsWithin(Doc(start), Doc(min(start+docsPerBatch, end))) {
+				filter := byRank[l.search.rankOf(row.owner)]
+				for d := in.start; d < in.end; d++ {
+					if filter.Passes(row.slotOf(d)) {
+						docs = append(docs, d) // test passes over it if it has been removed.
+					}
 				}
 			}
 		})
@@ -221,8 +224,8 @@ func (l *Listing) test(ctx context.Context, docs []Doc) error {
 	v := l.search.view
 	v.reading(func() {
 		for _, d := range docs {
-			if rank := l.search.rankOf(v.owners[d]); rank > 0 {
-				l.byPartition[rank-1] = append(l.byPartition[rank-1], Candidate{Ref{v.docs[d].key, v.docs[d].slot}, d})
+			if rank := l.search.rankOf(v.docs.ownerOf(d)); rank > 0 {
+				l.byPartition[rank-1] = append(l.byPartition[rank-1], Candidate{v.docs.refOf(d), d})
 			}
 		}
 	})

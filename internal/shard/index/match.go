@@ -225,7 +225,7 @@ func (s *Search) keepOwned() {
 	for docs := range slices.Chunk(all, seriesPerLock) {
 		v.reading(func() {
 			for i, d := range docs {
-				owners[i] = v.owners[d]
+				owners[i] = v.docs.ownerOf(d)
 			}
 		})
 		for i, d := range docs {
@@ -351,7 +351,7 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 		s.view.Prefetch(docs)
 		if t.cost != unlisted {
 			s.view.each(docs, func(d Doc) {
-				s.spare = e.pairsOf(s.spare[:0], d)
+				s.spare = e.docs.pairsOf(s.spare[:0], d)
 				if slices.ContainsFunc(s.spare, t.accepts) {
 					s.docs = append(s.docs, d)
 				}
@@ -360,7 +360,7 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 		}
 		s.batch.reset()
 		s.view.each(docs, func(d Doc) {
-			s.spare = e.pairsOf(s.spare[:0], d)
+			s.spare = e.docs.pairsOf(s.spare[:0], d)
 			if i := slices.IndexFunc(s.spare, func(id uint32) bool { return e.pairs[id].name == t.name }); i >= 0 {
 				s.batch.add(e, s.spare[i])
 			} else {
@@ -390,7 +390,7 @@ func (s *Search) group(partitions int) {
 	s.ends = append(s.ends[:0], make([]int, partitions+2)...)
 	ranks := s.pairs[:0]
 	s.view.each(s.docs, func(d Doc) {
-		rank := s.rankOf(s.view.owners[d])
+		rank := s.rankOf(s.view.docs.ownerOf(d))
 		ranks = append(ranks, rank)
 		s.ends[rank+1]++
 	})

@@ -60,16 +60,17 @@ func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) er
 	return nil
 }
 
-// scan appends the docs, from one on, whose owner is wanted.
+// scan appends the docs, from one on, that have not been removed and whose owner is wanted.
 func (v View) scan(dst []Doc, from Doc, wanted func(owner uint32) bool) []Doc {
-	for d, more := int(from), true; more; {
+	const docsPerLock = 32 * seriesPerLock
+	for more := true; more; from += docsPerLock {
 		v.reading(func() {
-			for end := min(d+32*seriesPerLock, len(v.owners)); d < end; d++ {
-				if wanted(v.owners[d]) {
-					dst = append(dst, Doc(d))
+			for row, docs := range v.docs.rowsWithin(from, from+docsPerLock) {
+				if wanted(row.owner) {
+					dst = v.docs.appendLiving(dst, docs)
 				}
 			}
-			more = d < len(v.owners)
+			more = int(from)+docsPerLock < v.docs.len()
 		})
 	}
 	return dst
@@ -82,7 +83,7 @@ func (v View) Owned(dst []Doc, p model.Partition) []Doc {
 
 // Refs appends the Ref of each doc to dst.
 func (v View) Refs(dst []Ref, docs []Doc) []Ref {
-	v.each(docs, func(d Doc) { dst = append(dst, Ref{v.docs[d].key, v.docs[d].slot}) })
+	v.each(docs, func(d Doc) { dst = append(dst, v.docs.refOf(d)) })
 	return dst
 }
 
@@ -92,8 +93,11 @@ func (v View) Prefetch(docs []Doc) {
 	defer v.ix.mu.RUnlock()
 	var read byte
 	for _, d := range docs {
-		if at := int(v.docs[d].forward); at < len(v.forward) {
-			read += v.forward[at]
+		read += byte(v.docs.docs[d].end) + byte(v.docs.rows[v.docs.rowNumber(d)].edits)
+	}
+	for _, d := range docs {
+		if edits, pairs := v.docs.editsOf(d); len(edits) > 0 && len(pairs) > 0 {
+			read += edits[0] + pairs[0]
 		}
 	}
 	runtime.KeepAlive(read)
@@ -122,7 +126,7 @@ func (t *LabelCounter) Add(ctx context.Context, docs []Doc) error {
 		if missing := len(t.view.pairs) - len(t.counts); missing > 0 {
 			t.counts = append(t.counts, make([]uint32, missing)...)
 		}
-		ids = t.view.pairsOf(ids[:0], d)
+		ids = t.view.docs.pairsOf(ids[:0], d)
 		for _, id := range ids {
 			t.counts[id]++
 		}

@@ -261,13 +261,26 @@ func (r *Table) Get(slot uint32) (rec Record) {
 // Trail is Get for that part of the record.
 func (r *Table) Trail(slot uint32) Trail { return r.rowAt(slot).Trail }
 
-// HasKey reports whether a slot still belongs to the series with this key.
-func (r *Table) HasKey(slot uint32, key Key) bool {
-	if slot >= r.rowOf.Len() {
+// HasKey reports whether a slot still belongs to the series with this key. No two have one serial number.
+func (r *Table) HasKey(slot uint32, key Key) bool { return r.rowOfKey(slot, key) != nil }
+
+func (r *Table) rowOfKey(slot uint32, key Key) *row {
+	if slot < r.rowOf.Len() {
+		if in := r.rowAt(slot); in.members > 0 && in.serialOf(slot) == key.Serial() {
+			return in
+		}
+	}
+	return nil
+}
+
+// ReadLiving fills rec if a slot has the series with this key, and that has lived at some time of a span.
+func (r *Table) ReadLiving(rec *Record, slot uint32, key Key, during Lifetime) bool {
+	in := r.rowOfKey(slot, key)
+	if in == nil || !in.Lifetime.Overlaps(during) {
 		return false
 	}
-	in := r.rowAt(slot)
-	return in.members > 0 && JoinKey(r.names.At(slot).metric, in.serialOf(slot)) == key
+	rec.ID, rec.Key, rec.Trail = r.names.At(slot).id(), key, in.Trail
+	return true
 }
 
 // All yields the slots in use, each with a copy of its record that is valid until the next.
