@@ -56,7 +56,7 @@ func Commands(readTokens TokenReader) []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
-		nodeCommand, releaseCommand, upgradeCommand, tokenCommand, settingsCommand, queriesCommand, metricsCommand,
+		nodeCommand, releaseCommand, upgradeCommand, tokenCommand, settingsCommand, queriesCommand, metricsCommand, budgetsCommand,
 		backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
 		c := &invocation{readTokens: readTokens}

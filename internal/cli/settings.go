@@ -89,6 +89,11 @@ func keepText(n *yaml.Node, isText bool) {
 			keepText(child, isText)
 		} else if i%2 == 1 {
 			key := n.Content[i-1].Value
+			if key == "values" && child.Kind == yaml.MappingNode { // A budget's are keyed by a label's values, such as 500.
+				for j := 0; j < len(child.Content); j += 2 {
+					keepText(child.Content[j], child.Content[j].ShortTag() != "!!merge")
+				}
+			}
 			keepText(child, key == "metric_relabel_configs" || (isText && key != "modulus"))
 		}
 	}

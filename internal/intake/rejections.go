@@ -51,7 +51,7 @@ func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
 	defer cancel()
-	rejection := job.rejection()
+	rejection := job.rejection(r.tenant.Settings.SeriesBudgets)
 	if rejection.From <= rejection.Until && in.noteRejected(ctx, r.tenant, rejection) != nil {
 		return limits.Refuse(limits.Unavailable, 2*time.Second,
 			"tenant %s rejects some of these series, and the catalog cannot be reached to note their loss", r.Tenant)
@@ -60,15 +60,17 @@ func (in *Intake) noteRejection(ctx context.Context, r *request, job *write) err
 }
 
 // rejection describes the series that were left out.
-func (job *write) rejection() tenant.Rejection {
+func (job *write) rejection(budgets tenant.SeriesBudgets) tenant.Rejection {
 	var positions []int
+	var series []model.Labels
 	for i, state := range job.states {
 		if state == omitted {
-			positions = append(positions, i)
+			positions, series = append(positions, i), append(series, job.sorted[i].Labels)
 		}
 	}
 	var r tenant.Rejection
 	job.widen(&r, tenant.Chosen, positions)
+	r.Scope = budgets.ScopeOf(series)
 	return r
 }
 

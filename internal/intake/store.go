@@ -26,9 +26,9 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error
 		return Written{}, err
 	}
 	// A cap bounds the series that run at one time, and history that is older than any of those takes none of its room.
-	if r.Backfill && r.tenant.Settings.MaxSeriesPerMetric > 0 && b.Newest < in.now().Add(-limits.SeriesIdle).UnixMilli() {
+	if r.Backfill && r.tenant.Settings.CapsSeries() && b.Newest < in.now().Add(-limits.SeriesIdle).UnixMilli() {
 		r.tenant = new(*r.tenant)
-		r.tenant.Settings.MaxSeriesPerMetric = 0
+		r.tenant.Settings.MaxSeriesPerMetric, r.tenant.Settings.SeriesBudgets = 0, nil
 	}
 	if cost := b.Cost() + r.newMetadata; cost > 0 {
 		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {

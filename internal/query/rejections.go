@@ -32,7 +32,11 @@ func (r *read) noteRejection(t *scan.Task) {
 		metric = named[0]
 	}
 	oldest := r.cfg.Clock.Now().Add(-r.retentionInForce()).UnixMilli()
-	if found := rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT); found != nil {
+	matchers := t.Matchers
+	if r.tenant.TagKeys.Len() > 0 {
+		matchers = nil // A host's tags may give a series other labels than it was sent with.
+	}
+	if found := rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT, matchers...); found != nil {
 		r.coverage.Rejection = found
 	}
 }

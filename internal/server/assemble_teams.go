@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/api/budgetapi"
 	"github.com/harborlight/tidemark/internal/api/historyapi"
 	"github.com/harborlight/tidemark/internal/api/insight"
 	"github.com/harborlight/tidemark/internal/api/promapi"
@@ -22,6 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -34,6 +37,15 @@ func (n *node) assembleContainment(store *shard.Store) *containment.Service {
 	})
 	n.tasks = append(n.tasks, service.Run)
 	return service
+}
+
+func (n *node) assembleBudgets(service *containment.Service) {
+	budgets := &serieslimit.Budgets{
+		Replicas: n.replicas, TenantsWhere: n.catalog.TenantsWhere, Tenant: n.catalog.Tenant, Survey: service.Survey,
+		Notifier: n.notifier, Link: cmp.Or(n.cfg.ExternalURL, n.self.URL), Clock: n.time,
+	}
+	n.tasks = append(n.tasks, budgets.Run)
+	n.serveAs(catalog.Query, budgetapi.Routes(budgetapi.Config{Tenant: n.catalog.Tenant, Survey: service.Survey}))
 }
 
 // recordedMetrics returns those that a tenant's rules write.

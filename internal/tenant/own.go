@@ -21,7 +21,7 @@ func isChoice(name string) bool {
 	return strings.HasPrefix(name, "otlp_") || slices.Contains([]string{
 		"over_series_limit", "rejected_metrics", "metric_relabel_configs", "ha_replica_label", "influx_bucket_label",
 		"lateness_seconds", "retry_horizon_seconds", "patience_seconds", "skip_owed_windows", "alertmanager_wait_seconds",
-		"confirm_seconds", "external_labels", "usage_series", "retention_rules", "estimate_long_queries",
+		"confirm_seconds", "external_labels", "usage_series", "retention_rules", "estimate_long_queries", "series_budgets",
 	}, name)
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 const (
@@ -38,6 +40,8 @@ type Rejection struct {
 	Metrics []string `json:"metrics,omitempty"`
 	// Recorded are the metrics that rules may have made of them.
 	Recorded []string `json:"recorded,omitempty"`
+	// Scope bounds the labels of the series, but not of what rules have made of them. It is empty before cluster version 11.
+	Scope Scope `json:"scope,omitempty"`
 }
 
 // For returns a copy that has other causes.
@@ -58,16 +62,17 @@ func (r Rejection) OfAnyMetric() bool { return len(r.Metrics) == 0 }
 func (r Rejection) Covers(other Rejection) bool {
 	isNew := func(metric string) bool { return !slices.Contains(r.Metrics, metric) }
 	hasMetrics := r.OfAnyMetric() || (!other.OfAnyMetric() && !slices.ContainsFunc(other.Metrics, isNew))
-	return hasMetrics && other.Why()&^r.Why() == 0 && r.From <= other.From && other.Until <= r.Until
+	return hasMetrics && r.Scope.Covers(other.Scope) && other.Why()&^r.Why() == 0 && r.From <= other.From && other.Until <= r.Until
 }
 
 // Union returns a rejection that covers both.
 func (r Rejection) Union(other Rejection) Rejection {
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	vague := Rejection{From: min(r.From, other.From), Until: max(r.Until, other.Until)}.For(r.Why() | other.Why())
+	vague.Scope = r.Scope.Union(other.Scope)
 	both := vague
 	both.Metrics, both.Recorded = union(r.Metrics, other.Metrics), union(r.Recorded, other.Recorded)
-	if r.OfAnyMetric() || other.OfAnyMetric() || both.NameBytes() > maxRejectionBytes {
+	if r.OfAnyMetric() || other.OfAnyMetric() || both.NameBytes()-both.Scope.bytes() > maxRejectionBytes {
 		return vague
 	}
 	return both
@@ -78,12 +83,12 @@ func (r Rejection) NameBytes() (bytes int) {
 	for _, name := range slices.Concat(r.Metrics, r.Recorded) {
 		bytes += len(name) + 1
 	}
-	return bytes
+	return bytes + r.Scope.bytes()
 }
 
 // Series names the rejected series, for a message.
 func (r Rejection) Series() string {
-	return "new series of " + r.metrics()
+	return "new series of " + r.metrics() + r.Scope.String()
 }
 
 func (r Rejection) metrics() string {
@@ -93,6 +98,13 @@ func (r Rejection) metrics() string {
 	return strings.Join(r.Metrics, ", ")
 }
 
+func (r Rejection) caps() string {
+	if len(r.Scope) > 0 {
+		return "limit in series_budgets or max_series_per_metric"
+	}
+	return "max_series_per_metric"
+}
+
 // Warning is for an answer or a rule that the rejection could have changed.
 func (r Rejection) Warning() string {
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
@@ -100,7 +112,7 @@ func (r Rejection) Warning() string {
 	var texts []string
 	if r.Why()&Chosen != 0 {
 		texts = append(texts, fmt.Sprintf("%s may be missing %s, because the tenant has chosen to reject them; "+
-			"tidemark tenant allow, or a higher max_series_per_metric, ends that", r.Series(), span))
+			"tidemark tenant allow, or a higher %s, ends that", r.Series(), span, r.caps()))
 	}
 	if r.Why()&ConflictingSenders != 0 {
 		texts = append(texts, fmt.Sprintf("points of %s may be missing or mixed up %s, because several senders write one series; "+
@@ -150,10 +162,13 @@ func (all Rejections) Latest(causes Causes, at int64) *Rejection {
 }
 
 // Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.
-func (all Rejections) Affecting(metric string, minT, maxT int64) *Rejection {
+// The matchers, which are optional, are those of the selector that reads it.
+func (all Rejections) Affecting(metric string, minT, maxT int64, matchers ...*labels.Matcher) *Rejection {
 	for i, r := range slices.Backward(all) {
-		isNamed := slices.Contains(r.Metrics, metric) || slices.Contains(r.Recorded, metric)
-		if (isNamed || metric == "" || r.OfAnyMetric()) && r.overlaps(minT, maxT) {
+		// A rule may give its output any labels, and a rejection that has lost its metrics has lost the recorded ones too.
+		mayBeRecorded := r.OfAnyMetric() || slices.Contains(r.Recorded, metric) || (metric == "" && len(r.Recorded) > 0)
+		mayBeSent := (metric == "" || slices.Contains(r.Metrics, metric)) && !r.Scope.Excludes(matchers)
+		if (mayBeRecorded || mayBeSent) && r.overlaps(minT, maxT) {
 			return &all[i]
 		}
 	}

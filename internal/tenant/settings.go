@@ -53,6 +53,8 @@ type Settings struct {
 	MaxLabelBytes         int      `json:"max_label_bytes"`
 	// MaxSeriesPerMetric bounds the active series of each metric. New ones beyond it get 400.
 	MaxSeriesPerMetric int `json:"max_series_per_metric"`
+	// SeriesBudgets do the same for each value of some labels.
+	SeriesBudgets SeriesBudgets `json:"series_budgets"`
 	// MetricRelabelConfigs drop series as they arrive. Their senders get 2xx.
 	MetricRelabelConfigs relabel.Configs `json:"metric_relabel_configs"`
 	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
@@ -164,6 +166,7 @@ func Defaults() Settings {
 		ExternalLabels:        map[string]string{},
 		BlockedQueries:        BlockedQueries{},
 		RetentionRules:        RetentionRules{},
+		SeriesBudgets:         SeriesBudgets{},
 		OwnLimits:             Overrides{},
 
 		OTLPScopeVersionLabel:         ScopeVersionNever,
@@ -179,7 +182,12 @@ func (s *Settings) Rejects(metric []byte) bool {
 
 // MayRejectAny reports whether the new series of any metric may get 400 for lack of room.
 func (s *Settings) MayRejectAny() bool {
-	return s.OverSeriesLimit == Reject || s.MaxSeriesPerMetric > 0
+	return s.OverSeriesLimit == Reject || s.CapsSeries()
+}
+
+// CapsSeries reports whether a metric, or the value of a label, has a limit on its series.
+func (s *Settings) CapsSeries() bool {
+	return s.MaxSeriesPerMetric > 0 || s.SeriesBudgets.AnyEnforced()
 }
 
 // MaxPagerBytes bounds the alerts in the tenant's pager. They are all read at once, so they get a part of MaxAlertStateBytes.

@@ -71,7 +71,7 @@ func (t Tenant) WithoutWriteLimits() *Tenant {
 func (t Tenant) ForRuleOutput() *Tenant {
 	s := &t.Settings
 	s.MaxLabelsPerSeries, s.MaxLabelBytes = 0, 0
-	s.RejectedMetrics, s.MaxSeriesPerMetric, s.MetricRelabelConfigs = nil, 0, ""
+	s.RejectedMetrics, s.MaxSeriesPerMetric, s.SeriesBudgets, s.MetricRelabelConfigs = nil, 0, nil, ""
 	return &t
 }
 

@@ -31,6 +31,7 @@ const (
 		"receivers_may_be_private": true, "external_labels": {"site": "Zürich"}}`
 	ownSettings = `{"partitions": 9, "max_series": 9000, "over_series_limit": "reject", "rejected_metrics": ["unwanted"],
 		"max_new_series_per_second": 3000, "max_points_per_second": 70000, "max_label_bytes": 900, "max_series_per_metric": 500,
+		"series_budgets": [{"label": "job", "max_series": 700, "values": {"shop": 800}}],
 		"metric_relabel_configs": [{"action": "drop", "source_labels": ["junk"], "regex": ".+"}],
 		"otlp_scope_labels": false, "influx_bucket_label": false, "otlp_exact_labels": false, "datadog_host_tags": false, "datadog_normalize_names": false, "estimate_long_queries": true,
 		"otlp_scope_version_label": "always", "confirm_seconds": 3,

@@ -207,7 +207,7 @@ const unusualSettings = `{
 	"max_query_series": 700, "max_query_points": 70000, "max_query_seconds": 50, "max_concurrent_queries": 7, "blocked_queries": ["huge"],
 	"max_rules": 70, "max_rule_bytes": 7000000, "max_alert_state_bytes": 700000, "skip_owed_windows": true, "max_dashboard_bytes": 70000,
 	"alertmanager_urls": ["http://127.0.0.1:1"], "alertmanager_wait_seconds": 70, "receivers_may_be_private": true,
-	"external_labels": {"region": "eu"}, "usage_series": true
+	"external_labels": {"region": "eu"}, "usage_series": true, "series_budgets": [{"label": "job", "max_series": 600}]
 }`
 
 func TestARestoredTenantHasEverySettingThatItInherited(t *testing.T) {

@@ -24,6 +24,7 @@ import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
 import { hasUnsavedChanges } from "./leaving";
 import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
+import { BudgetsPage } from "./pages/budgets";
 import { Cluster } from "./pages/cluster";
 import { CostPage } from "./pages/cost";
 import { ManagePage } from "./pages/manage";
@@ -120,6 +121,8 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <History />;
     case "/queries":
       return <QueriesPage />;
+    case "/budgets":
+      return <BudgetsPage />;
     case "/cost":
       return <CostPage />;
     default:

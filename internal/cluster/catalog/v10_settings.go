@@ -10,6 +10,7 @@ func settingsOfV11() map[string]string {
 		"datadog_normalize_names":  "false",
 		"estimate_long_queries":    "false",
 		"otlp_scope_version_label": `"if_several"`,
+		"series_budgets":           "[]",
 	}
 }
 
@@ -21,7 +22,7 @@ func (c *Catalog) checkSettingsOfV10(change *Change) error {
 	}
 	if change.NoteRejection != nil { // A restore may bring causes that the last release does not know.
 		change.NoteRejection = new(*change.NoteRejection)
-		change.NoteRejection.Causes = 0
+		change.NoteRejection.Causes, change.NoteRejection.Scope = 0, nil
 		return nil
 	}
 	change.Configure = new(*change.Configure)

@@ -29,11 +29,13 @@ const (
 )
 
 // A censusRequest asks how many active series of each metric some partitions have, without the dropped ones.
-// With no metrics it asks for one number: the active series that are dropped.
+// With no metrics or pools it asks for one number: the active series that are dropped.
 type censusRequest struct {
 	Tenant     string            `json:"tenant"`
 	Partitions []model.Partition `json:"partitions"`
 	Metrics    []string          `json:"metrics,omitempty"`
+	// Pools, from cluster version 11, are counted after the Metrics.
+	Pools []limits.Pool `json:"pools,omitempty"`
 	// Rules stands for the tenant's metric_relabel_configs. A node that has others does not count.
 	Rules uint64 `json:"rules"`
 	// Forget, from cluster version 10, asks the leaders to forget the dropped series, and for the number of the others.
@@ -49,7 +51,7 @@ func (q *censusRequest) numbers() int {
 	if q.Spares {
 		return droppedLeft + 1
 	}
-	return max(1, len(q.Metrics))
+	return max(1, len(q.Metrics)+len(q.Pools))
 }
 
 func rulesSum(t *tenant.Tenant) uint64 {
@@ -92,7 +94,11 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	if q.Forget && s.mayForget() {
 		return s.forgetByScans(ctx, t, q), nil
 	}
-	if len(q.Metrics) == 0 {
+	var pools []limits.Pool
+	for _, metric := range q.Metrics {
+		pools = append(pools, poolOf(metric))
+	}
+	if pools = append(pools, q.Pools...); len(pools) == 0 {
 		return s.countByScans(ctx, t, q), nil
 	}
 	var isKept func(model.Labels) (bool, error)
@@ -107,8 +113,8 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	answer := census{}
 	for _, p := range q.Partitions {
 		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli()}
-		for _, metric := range q.Metrics {
-			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: model.MetricName, Value: metric}}
+		for _, pool := range pools {
+			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: pool.Label, Value: pool.Value}}
 			n, err := s.cfg.CountActive(ctx, sel, isKept)
 			if err != nil {
 				delete(answer, p)

@@ -1,11 +1,13 @@
-// Package containment applies the two rules by which a team contains a burst of its own: metric_relabel_configs, which
-// drop series, and max_series_per_metric, which keeps one metric from taking the room of all the others.
+// Package containment applies the settings by which a team contains a burst of its own: metric_relabel_configs, which
+// drop series, and max_series_per_metric and series_budgets, which keep one pool of series, such as a metric or a job,
+// from taking the room of all the others.
 //
 // Invariants:
-//   - A tenant that has neither setting costs a comparison, and no memory.
+//   - A tenant that has none of them costs a comparison, and no memory.
 //   - All that is known here is soft, and comes from counting the shards' active series. While a count fails, the last
 //     estimate stands. If there is none, series are let in, and max_series still holds.
-//   - A series that the rules drop takes up no room under either limit. Once its own room is needed, its shard
+//   - A new series takes room in all its pools or in none. So what one pool turns away costs no other pool anything.
+//   - A series that the rules drop takes up no room under any limit. Once its own room is needed, its shard
 //     forgets it, so that it must ask for room again if the rule is lifted.
 package containment
 
@@ -62,13 +64,18 @@ type Service struct {
 	compiled recent[rulesKey, compiledRules]
 	accounts recent[accountKey, account]
 	scans    recent[scanKey, scan]
+	// surveying has a lock for each tenant whose labels this node is counting, and surveyors bounds all of those.
+	surveying recent[string, sync.Mutex]
+	surveyors chan struct{}
 }
 
 // New returns a Service, which answers other nodes at once.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, memo: sync.OnceValue(func() *relabel.Memo { return new(relabel.Memo) })}
 	rpc.HandleJSON(cfg.Network, methodCensus, s.serveCensus)
+	s.surveyors = make(chan struct{}, maxSurveyors)
 	rpc.HandleJSON(cfg.Network, methodAdmit, s.serveAdmit)
+	rpc.HandleJSON(cfg.Network, methodSurvey, s.serveSurvey)
 	return s
 }
 
@@ -78,6 +85,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.compiled.sweep()
 		s.accounts.sweep()
 		s.scans.sweep()
+		s.surveying.sweep()
 	}
 	return nil
 }

@@ -85,17 +85,17 @@ func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []
 
 // trim keeps the dropped series of each metric within the room that its others leave under the cap. It is called with
 // the account's lock, and works in the background, since the estimates leave dropped series out already.
-func (s *Service) trim(a *account, q admitRequest) {
+func (s *Service) trim(a *account, q admitRequest, tallies []*tally) {
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
-	if !ok || t.Settings.MetricRelabelConfigs == "" || rulesSum(t) != q.Rules || !s.mayForget() || s.writesV10() {
+	if !ok || q.Limit == 0 || t.Settings.MetricRelabelConfigs == "" || rulesSum(t) != q.Rules || !s.mayForget() || s.writesV10() {
 		return
 	}
 	isRunning := a.untrimmed != nil
 	if !isRunning {
 		a.untrimmed = map[string]int{}
 	}
-	for metric := range q.Series {
-		a.untrimmed[metric] = q.Limit - a.metrics[metric].estimate
+	for i, metric := range slices.Sorted(maps.Keys(q.Series)) { // As in q.claims.
+		a.untrimmed[metric] = q.Limit - tallies[i].estimate
 	}
 	if !isRunning {
 		go s.trimPatiently(a, t.ID)

@@ -21,6 +21,7 @@ import (
 const (
 	MaxSeries          = "max_series"
 	MaxSeriesPerMetric = "max_series_per_metric"
+	SeriesBudgets      = "series_budgets"
 	MaxNewSeries       = "max_new_series_per_second"
 	MaxStoredBytes     = "max_stored_bytes"
 	MaxPoints          = "max_points_per_second"

@@ -13,8 +13,8 @@ import (
 
 // Containment knows what a team's own rules do to its room. See package containment.
 type Containment interface {
-	// OverCap returns which of some new series would take their metric over a limit, by ID.Lo.
-	OverCap(ctx context.Context, t *tenant.Tenant, limit int, owners []rpc.NodeID, fresh []model.Series) map[uint64]bool
+	// OverCap returns which of some new series have no room, by ID.Lo, each with the pool that is full.
+	OverCap(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, fresh []model.Series) map[uint64]Pool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
 	// Release has as many of those forgotten as are needed, and returns how many of the active ones no longer count.
@@ -45,19 +45,48 @@ func (owner *QuotaOwner) freeDroppedRoom(ctx context.Context, c *quotaRequest, a
 	return a.dropped
 }
 
-// overCap applies max_series_per_metric. Like max_series, it is relaxed while a resharding counts series twice.
-func (l *Limiter) overCap(ctx context.Context, t *tenant.Tenant, fresh []model.Series) map[uint64]bool {
-	limit := t.Settings.MaxSeriesPerMetric
-	if limit == 0 {
-		return nil
-	}
+// A Pool is the series that have one value of a label. That of a metric has the label __name__.
+type Pool struct {
+	Label string `json:"label"`
+	Value string `json:"value"`
+}
+
+// Relax returns what a cap is raised to while a resharding counts series twice, as max_series is.
+func Relax(limit int, t *tenant.Tenant, now time.Time) int {
+	relaxed := limit
 	for _, span := range t.Layout.Spans[1:] {
-		if l.overlaps(span) {
-			limit = max(limit, limit+t.Settings.MaxSeriesPerMetric) // It may be near the largest int.
+		if Overlaps(span, now) {
+			relaxed = max(relaxed, relaxed+limit) // It may be near the largest int.
 		}
 	}
+	return relaxed
+}
+
+// overCap applies max_series_per_metric and series_budgets.
+func (l *Limiter) overCap(ctx context.Context, t *tenant.Tenant, fresh []model.Series) map[uint64]Pool {
+	if !t.Settings.CapsSeries() {
+		return nil
+	}
+	if len(t.Settings.RejectedMetrics) > 0 { // Their series must take no room in a budget.
+		fresh = slices.DeleteFunc(slices.Clone(fresh), func(s model.Series) bool { return t.Settings.Rejects(s.Labels.Get(model.MetricName)) })
+	}
 	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
-	return l.owner.containment.OverCap(ctx, t, limit, owners, fresh)
+	return l.owner.containment.OverCap(ctx, t, l.clock.Now(), owners, fresh)
+}
+
+// noRoom is the refusal of a series whose pool is full.
+func noRoom(t *tenant.Tenant, full Pool, series model.Labels) *Refusal {
+	const rest = "has no room for more, such as %s. The rest of the request is stored"
+	for _, b := range t.Settings.SeriesBudgets {
+		if b.Label == full.Label {
+			detail := fmt.Sprintf("tenant %s gives %s=%q a budget of %d active series, which "+rest,
+				t.ID, full.Label, full.Value, b.Limit([]byte(full.Value)), series.WithoutHalf())
+			return &Refusal{Reason: SeriesBudgets, Detail: detail, Final: true}
+		}
+	}
+	detail := fmt.Sprintf("tenant %s lets a metric have %d active series, and %s "+rest,
+		t.ID, t.Settings.MaxSeriesPerMetric, full.Value, series.WithoutHalf())
+	return &Refusal{Reason: MaxSeriesPerMetric, Detail: detail, Final: true}
 }
 
 // Series decides which of a tenant's new series may be created. If not all, it returns why, and allowed is nonzero at
@@ -82,7 +111,10 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 // newSeries is Series as if no partition had any of them.
 func (l *Limiter) newSeries(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
 	over := l.overCap(ctx, t, fresh)
-	isRejected := func(s model.Series) bool { return over[s.ID.Lo] || t.Settings.Rejects(s.Labels.Get(model.MetricName)) }
+	isRejected := func(s model.Series) bool {
+		_, isOver := over[s.ID.Lo]
+		return isOver || t.Settings.Rejects(s.Labels.Get(model.MetricName))
+	}
 	first := slices.IndexFunc(fresh, isRejected)
 	if first < 0 {
 		return l.seriesWithinLimits(ctx, t, fresh)
@@ -106,10 +138,8 @@ func (l *Limiter) newSeries(ctx context.Context, t *tenant.Tenant, fresh []model
 	if refusal != nil {
 		return allowed, refusal
 	}
-	if s := fresh[first]; over[s.ID.Lo] {
-		detail := fmt.Sprintf("tenant %s lets a metric have %d active series, and %s has no room for more, such as %s. "+
-			"The rest of the request is stored", t.ID, t.Settings.MaxSeriesPerMetric, s.Labels.Get(model.MetricName), s.Labels.WithoutHalf())
-		return allowed, &Refusal{Reason: MaxSeriesPerMetric, Detail: detail, Final: true}
+	if full, ok := over[fresh[first].ID.Lo]; ok {
+		return allowed, noRoom(t, full, fresh[first].Labels)
 	}
 	detail := fmt.Sprintf("tenant %s has chosen to reject new series of %s, such as %s; tidemark tenant allow undoes that. The rest of the request is stored",
 		t.ID, fresh[first].Labels.Get(model.MetricName), fresh[first].Labels.WithoutHalf())

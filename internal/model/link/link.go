@@ -20,6 +20,9 @@ func (s Site) Base() string { return strings.TrimSuffix(s.URL, "/") }
 // Alerts opens the list of the tenant's alerts.
 func (s Site) Alerts() string { return s.Base() + "/alerts?tenant=" + url.QueryEscape(s.Tenant) }
 
+// Budgets opens the tenant's series budgets.
+func (s Site) Budgets() string { return s.Base() + "/budgets?tenant=" + url.QueryEscape(s.Tenant) }
+
 // Graph opens the graph of an expression up to a time. With a time of 0, the graph follows the present.
 func (s Site) Graph(expr string, at int64) string {
 	params := url.Values{"tenant": {s.Tenant}, "query": {expr}}

@@ -114,6 +114,9 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 			remedy += fmt.Sprintf(" If a metric has met max_series_per_metric, which is %d, raise that, "+
 				"or drop its unwanted series with metric_relabel_configs.", limit)
 		}
+		if t.Settings.SeriesBudgets.AnyEnforced() {
+			remedy += " tidemark budgets shows what has met its limit in series_budgets."
+		}
 		notices = append(notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: notify.Alert{
 			Labels: model.FromStrings("alertname", rejectedName, "severity", "warning"), StartsAt: now,
 			Annotations: model.FromStrings(

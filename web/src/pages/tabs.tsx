@@ -2,6 +2,7 @@ import { Link, page } from "../address";
 
 export const tenantPages = {
   "/tenant": "Usage",
+  "/budgets": "Budgets",
   "/cost": "Unused metrics",
   "/queries": "Queries",
   "/manage": "Settings and tokens",
