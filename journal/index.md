@@ -173,6 +173,7 @@
 - [Telling a sender that its value was not kept](second-values.md)
 - [How does a team change its settings without raising its own limits?](self-service.md)
 - [Senders that take turns](senders-that-take-turns.md)
+- [Series budgets by label](series-budgets.md)
 - [One index for a node, and an archive for the rest](series-index.md)
 - [How does a sender get past the series limit?](series-limit.md)
 - [Why should one sender's trouble delay every alert?](series-watermarks.md)
