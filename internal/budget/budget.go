@@ -28,6 +28,8 @@ type Budget struct {
 	Notifications, Retries *Pool
 	// Results holds the answers that are kept for a panel's next refresh.
 	Results *Pool
+	// Standing holds what replicas keep of large scans for the same purpose.
+	Standing *Pool
 	// Windows holds what rules keep of their long windows for their next evaluation.
 	Windows *Pool
 
@@ -51,6 +53,7 @@ func New(c clock.Clock, limit int64, left func() int64) *Budget {
 	b.Proposals = b.newPool(proposals, floor)
 	b.Queries = b.newPool(queries, 0)
 	b.Results = b.newPool(results, 0)
+	b.Standing = b.newPool(standing, 0)
 	b.Windows = b.newPool(windows, 0)
 	b.Notifications = b.newPool(notifications, limit/2)
 	b.Retries = b.newPool(retries, limit/2)

@@ -13,6 +13,7 @@ const (
 	proposals     = whole / 16
 	queries       = whole / 4
 	results       = whole / 64
+	standing      = whole / 64
 	windows       = whole / 32
 	notifications = whole / 16
 	retries       = whole / 32

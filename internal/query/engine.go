@@ -111,15 +111,16 @@ type Engine struct {
 	aheadBudget aheadBudget
 	recent      recentPlans
 	histories   *hosttags.Cache
-	cache       *resultcache.Cache
+	cache       *resultcache.Cache[*resultcache.Entry]
+	standing    *resultcache.Cache[*scan.Standing]
 	windows     *shard.Windows
 	queues      queues
 	memory      *budget.Pool
 	metrics     *metrics
 	// reserve is separate from the scan server's, because its holder waits for scans that may need that one.
 	reserve *scan.Reserve
-	// worthCaching is a field so that tests can have small answers cached.
-	worthCaching func(points, values int64) bool
+	// These are fields so that tests can have small answers kept.
+	worthCaching, worthStanding func(points, values int64) bool
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -134,9 +135,10 @@ func New(cfg Config) *Engine {
 		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching}
+	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching, worthStanding: scan.WorthStanding}
 	e.metrics = newMetrics(cfg.Metrics, cfg.Memory)
-	e.cache = resultcache.New(cfg.Clock, cfg.Memory.Results)
+	e.cache = resultcache.New[*resultcache.Entry](cfg.Clock, cfg.Memory.Results)
+	e.standing = resultcache.New[*scan.Standing](cfg.Clock, cfg.Memory.Standing)
 	e.windows = shard.NewWindows(cfg.Clock, cfg.Memory.Windows)
 	e.histories = hosttags.NewCache(e.memory.Most() / 8)
 	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
@@ -152,6 +154,7 @@ func New(cfg Config) *Engine {
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows,
+		Standing: e.standing, WorthStanding: func(points, values int64) bool { return e.worthStanding(points, values) }, Stood: e.metrics.stood.Inc,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
@@ -169,6 +172,7 @@ func New(cfg Config) *Engine {
 func (e *Engine) Run(ctx context.Context) error {
 	for clock.Sleep(ctx, trimInterval) {
 		e.cache.Trim()
+		e.standing.Trim()
 		e.windows.Trim()
 	}
 	e.sandboxes.Close()

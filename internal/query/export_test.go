@@ -8,3 +8,6 @@ func (e *Engine) Hold(tenant string, bytes int64) error { return e.memory.Lease(
 
 // CacheEverything makes the engine cache even the smallest answers. It must come before any query.
 func (e *Engine) CacheEverything() { e.worthCaching = func(int64, int64) bool { return true } }
+
+// KeepEveryScan makes even the smallest scans stand. It must come before any query.
+func (e *Engine) KeepEveryScan() { e.worthStanding = func(int64, int64) bool { return true } }

@@ -17,6 +17,7 @@ type metrics struct {
 	reuses    *prometheus.CounterVec
 	ahead     *prometheus.CounterVec
 	points    prometheus.Counter
+	stood     prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
@@ -25,8 +26,8 @@ func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
 		Name: "tidemark_query_memory_bytes", Help: "Memory held by large queries on this node.",
 	}, func() float64 { return float64(memory.Queries.Used()) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tidemark_query_cache_bytes", Help: "Memory held by the answers that this node keeps for their next refresh.",
-	}, func() float64 { return float64(memory.Results.Used()) })
+		Name: "tidemark_query_cache_bytes", Help: "Memory held by the answers and scans that this node keeps for their next refresh.",
+	}, func() float64 { return float64(memory.Results.Used() + memory.Standing.Used()) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_query_kept_windows_bytes", Help: "Memory held by the long windows that this node keeps for rules' next evaluation.",
 	}, func() float64 { return float64(memory.Windows.Used()) })
@@ -50,6 +51,9 @@ func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
 		ahead: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_query_reads_ahead_total", Help: "Small queries that read without waiting for their probe, by whether they had to read again.",
 		}, []string{"outcome"}),
+		stood: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_query_scan_reuses_total", Help: "Scans of one partition on this node that read only their newest steps.",
+		}),
 		points: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),

@@ -477,6 +477,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		CompleteBeyond: r.completeBeyond(),
 		Check:          r.check(),
 		Group:          r.options.Group,
+		Revision:       r.standingRevision(tasks),
 
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,

@@ -3,12 +3,14 @@ package query
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/resultcache"
+	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -28,15 +30,33 @@ func worthCaching(points, values int64) bool { return points >= max(50_000, 4*va
 // cacheKey is false if the query may neither use the cache nor add to it.
 func (r *read) cacheKey(p *Prepared, s span) (resultcache.Key, bool) {
 	t := r.tenant
-	if o := r.options; t == nil || s.step == 0 || s.step > maxCachedStep || o.NoCache || o.Background || o.Outlook != nil {
+	if s.step == 0 || s.step > maxCachedStep {
 		return resultcache.Key{}, false
 	}
-	minT, _ := p.plan.Span(s.grid(), s.lookback)
-	expiring := r.cfg.Clock.Now().Add(expiryMargin - t.Settings.Retention())
+	if minT, _ := p.plan.Span(s.grid(), s.lookback); !r.mayKeep(minT) {
+		return resultcache.Key{}, false
+	}
 	return resultcache.Key{
 		Tenant: t.ID, Generation: t.Generation, ShardSize: t.Layout.ShardSize(), Revision: t.Revision,
 		Expr: p.text, Filter: r.options.Filter.String(), Step: s.step, Lookback: s.lookback,
-	}, minT > expiring.UnixMilli() && !r.mayHaveOldRetention()
+	}, true
+}
+
+// mayKeep reports whether what is made of the points from minT on may be kept for a refresh, or taken from an earlier one.
+func (r *read) mayKeep(minT int64) bool {
+	if o := r.options; r.tenant == nil || o.NoCache || o.Background || o.Outlook != nil {
+		return false
+	}
+	expiring := r.cfg.Clock.Now().Add(expiryMargin - r.tenant.Settings.Retention())
+	return minT > expiring.UnixMilli() && !r.mayHaveOldRetention()
+}
+
+// standingRevision returns the Revision of a request for some tasks.
+func (r *read) standingRevision(tasks []scan.Task) *uint64 {
+	if len(tasks) == 0 || r.cfg.ClusterVersion().WritesV10() || slices.ContainsFunc(tasks, func(t scan.Task) bool { return !r.mayKeep(t.MinT) }) {
+		return nil
+	}
+	return &r.tenant.Revision
 }
 
 // evaluateCached is evaluatePlan for a range query that takes what steps it can from an earlier answer. If those

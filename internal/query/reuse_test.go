@@ -45,7 +45,8 @@ func (d *dashboard) pass(millis int64, fleet []model.Series) {
 	d.Advance(d.now + millis)
 	for _, s := range fleet {
 		due := slices.DeleteFunc(slices.Clone(s.Points), func(p model.Point) bool { return p.T < d.now || p.T >= d.now+millis })
-		d.Write("t", model.Series{Labels: s.Labels, Points: due})
+		histograms := slices.DeleteFunc(slices.Clone(s.Histograms), func(h model.Histogram) bool { return h.T < d.now || h.T >= d.now+millis })
+		d.Write("t", model.Series{Labels: s.Labels, Points: due, Histograms: histograms})
 	}
 	d.now += millis
 }

@@ -70,6 +70,9 @@ func (m Metrics) lacks(metric model.Labels) bool {
 	return len(m) < maxMetrics && !slices.ContainsFunc(m, func(l model.Labels) bool { return bytes.Equal(l, metric) })
 }
 
+// IsFull reports whether some metrics may have found no room.
+func (m Metrics) IsFull() bool { return len(m) >= maxMetrics }
+
 // Add copies a metric, if it is new and there is room.
 func (m *Metrics) Add(metric model.Labels) {
 	if m.lacks(metric) {

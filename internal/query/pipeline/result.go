@@ -28,6 +28,11 @@ func appendHeader(dst []byte, selected int, deferred bool, metrics kernel.Metric
 	return codec.AppendBytes(metrics.AppendTo(dst), matches)
 }
 
+// Pieces returns what DecodeResult reads.
+func (r Result) Pieces() [][]byte {
+	return append([][]byte{appendHeader(nil, r.Selected, r.Deferred, r.Metrics, r.matches)}, r.Entries...)
+}
+
 // DecodeResult reads a result, either in one piece or in those that Run.Finish returned.
 // A node that selected no series sends no bytes at all.
 func DecodeResult(pieces ...[]byte) (Result, error) {

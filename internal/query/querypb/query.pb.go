@@ -145,7 +145,9 @@ type ScanRequest struct {
 	// Unless it is 0, a hash of the rule group that asks, and for which the node may keep long windows. Earlier releases ignore it.
 	Group uint64 `protobuf:"fixed64,130,opt,name=group,proto3" json:"group,omitempty"`
 	// From cluster version 11: the read indexes are not known yet. Each replica applies what it knows to be committed, and the reply says how far that was.
-	TellsApplied  bool `protobuf:"varint,131,opt,name=tells_applied,json=tellsApplied,proto3" json:"tells_applied,omitempty"`
+	TellsApplied bool `protobuf:"varint,131,opt,name=tells_applied,json=tellsApplied,proto3" json:"tells_applied,omitempty"`
+	// From cluster version 11: lets the node keep large scans for their next refresh. It is the revision of the tenant's settings.
+	Revision      *uint64 `protobuf:"varint,150,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +432,13 @@ func (x *ScanRequest) GetTellsApplied() bool {
 		return x.TellsApplied
 	}
 	return false
+}
+
+func (x *ScanRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 // A ScanReply is the header of a node's answer. The results follow it.
@@ -793,7 +802,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\x92\t\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xc1\t\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -845,8 +854,10 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"late_after\x18p \x01(\x03R\tlateAfter\x12\x15\n" +
 	"\x05group\x18\x82\x01 \x01(\x06R\x05group\x12$\n" +
-	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsAppliedB\r\n" +
-	"\v_generation\"\x87\a\n" +
+	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsApplied\x12 \n" +
+	"\brevision\x18\x96\x01 \x01(\x04H\x01R\brevision\x88\x01\x01B\r\n" +
+	"\v_generationB\v\n" +
+	"\t_revision\"\x87\a\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +

@@ -6,7 +6,7 @@
 // entry was made, and the old steps are used only if they lie before that.
 //
 // Invariants:
-//   - An Entry never changes once it has been put.
+//   - An entry never changes once it has been put.
 //   - Entries take their memory from a budget.Pool, so no tenant has more than its share. One that does not fit is not kept.
 package resultcache
 
@@ -35,54 +35,62 @@ type Key struct {
 	Revision       uint64
 	Expr, Filter   string
 	Step, Lookback time.Duration
+	// Partition is for an entry that has only the points of one.
+	Partition int
+}
+
+// Sized is a pointer to an entry.
+type Sized interface {
+	comparable
+	Bytes() int64
 }
 
 // A Cache is safe for concurrent use.
-type Cache struct {
+type Cache[E Sized] struct {
 	clock  clock.Clock
 	memory *budget.Pool
 
 	mu      sync.Mutex
-	entries *simplelru.LRU[Key, kept] // in the order in which they were put
+	entries *simplelru.LRU[Key, kept[E]] // in the order in which they were put
 }
 
-type kept struct {
-	*Entry
+type kept[E Sized] struct {
+	entry   E
 	bytes   int64
 	expires time.Duration
 }
 
 // New returns an empty Cache.
-func New(c clock.Clock, memory *budget.Pool) *Cache {
-	release := func(key Key, k kept) { memory.Give(budget.Holder{Tenant: key.Tenant}, k.bytes) }
+func New[E Sized](c clock.Clock, memory *budget.Pool) *Cache[E] {
+	release := func(key Key, k kept[E]) { memory.Give(budget.Holder{Tenant: key.Tenant}, k.bytes) }
 	entries, _ := simplelru.NewLRU(math.MaxInt, release) // It fails only for a size of 0.
-	return &Cache{clock: c, memory: memory, entries: entries}
+	return &Cache[E]{clock: c, memory: memory, entries: entries}
 }
 
 // Get returns nil if there is no entry.
-func (c *Cache) Get(key Key) *Entry {
+func (c *Cache[E]) Get(key Key) E {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, _ := c.entries.Peek(key)
-	return k.Entry
+	return k.entry
 }
 
 // Put replaces a key's entry. If the new one is nil, or the tenant has no room for it, the key is left with none.
-func (c *Cache) Put(key Key, e *Entry) {
+func (c *Cache[E]) Put(key Key, e E) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.entries.Remove(key)
-	if e == nil {
+	if e == *new(E) {
 		return
 	}
-	bytes := e.bytes + int64(len(key.Expr)+len(key.Filter))
+	bytes := e.Bytes() + int64(len(key.Expr)+len(key.Filter))
 	if c.memory.Take(budget.Holder{Tenant: key.Tenant}, bytes) {
-		c.entries.Add(key, kept{Entry: e, bytes: bytes, expires: c.clock.Mono() + keepFor})
+		c.entries.Add(key, kept[E]{entry: e, bytes: bytes, expires: c.clock.Mono() + keepFor})
 	}
 }
 
 // Trim drops the entries that have expired, and the oldest of the others while the pool has shrunk below what they take.
-func (c *Cache) Trim() {
+func (c *Cache[E]) Trim() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {

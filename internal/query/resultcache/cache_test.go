@@ -17,7 +17,7 @@ func TestTheCacheKeepsToItsMemory(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		free := int64(64 << 20)
 		memory := budget.New(clock.System(), free, func() int64 { return free }).Results
-		c := New(clock.System(), memory)
+		c := New[*Entry](clock.System(), memory)
 		e, err := NewEntry(t.Context(), kernel.Grid{Step: 1, Count: 1000}, []kernel.Row{{Values: make([]float64, 1000)}}, nil)
 		require.NoError(t, err)
 

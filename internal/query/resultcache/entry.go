@@ -40,6 +40,9 @@ func NewEntry(ctx context.Context, g kernel.Grid, rows []kernel.Row, notes annot
 	return e, nil
 }
 
+// Bytes implements Sized.
+func (e *Entry) Bytes() int64 { return e.bytes }
+
 // Rows counts the entry's rows.
 func (e *Entry) Rows() int { return len(e.rows) }
 

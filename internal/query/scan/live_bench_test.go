@@ -120,7 +120,13 @@ func BenchmarkLiveNode(b *testing.B) {
 	named := labels.MustNewMatcher(labels.MatchNotEqual, "container", "")
 	for _, metric := range []string{"even", "uneven", "even_pair", "uneven_pair"} {
 		run("panel/"+metric, func(*labels.Matcher) []Task { return []Task{sumOfRates(metric, 241, []string{"namespace"})} })
+		run("refresh/"+metric, func(*labels.Matcher) []Task { return []Task{sumOfRates(metric, 7, []string{"namespace"})} })
 	}
+	run("refresh/gauge", func(*labels.Matcher) []Task {
+		t := sumOfRates("memory", 7, []string{"namespace"})
+		t.Pipeline.Window.Func = kernel.Latest
+		return []Task{t}
+	})
 	for _, metrics := range [][2]string{{"throttled", "periods"}, {"uneven_pair", "even_pair"}} {
 		run("rule/"+metrics[0], func(namespace *labels.Matcher) []Task {
 			by := []string{"container", "namespace", "pod"}

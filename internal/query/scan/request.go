@@ -78,6 +78,8 @@ type Request struct {
 	Asker uint64
 	// Group, unless it is 0, names a rule group, for which the node may keep long windows.
 	Group uint64
+	// Revision, if set, lets the node keep large scans for their next refresh. It is that of the tenant's settings.
+	Revision *uint64
 	// FollowsTargets says that the coordinator can read the leads of pairs, and acts on Work.LateHalves.
 	FollowsTargets bool
 	// LateHalves and LateAfter are shard.Selection's.
@@ -156,7 +158,7 @@ func (q *Request) Encode() ([]byte, error) {
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable, Check: uint32(q.Check),
 		Retention: int64(q.Retention), SureTime: q.SureTime, CompleteBeyond: q.CompleteBeyond, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
-		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, Group: q.Group,
+		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, Group: q.Group, Revision: q.Revision,
 		FollowsTargets: q.FollowsTargets, LateHalves: q.LateHalves, LateAfter: q.LateAfter, TellsApplied: q.TellsApplied,
 		WithoutJunctions: true, // Or a node of the last release would add them.
 		Partitions:       make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
@@ -192,7 +194,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable, Check: Check(m.Check),
-		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, Group: m.Group,
+		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, Group: m.Group, Revision: m.Revision,
 		FollowsTargets: m.FollowsTargets, LateHalves: m.LateHalves, LateAfter: m.LateAfter, TellsApplied: m.TellsApplied,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),

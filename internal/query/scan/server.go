@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/resultcache"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -55,6 +56,10 @@ type Config struct {
 	Memory    *budget.Pool
 	// Windows is needed for requests that name a Group.
 	Windows *shard.Windows
+	// Standing is needed for requests that name a Revision, and so are WorthStanding and Stood, which is told of each use.
+	Standing      *resultcache.Cache[*Standing]
+	WorthStanding func(points, values int64) bool
+	Stood         func()
 	// Guard, if set, runs the requests of other nodes' rules. Those of Self are part of work that it knows already.
 	Guard *crashguard.Guard
 	Self  rpc.NodeID

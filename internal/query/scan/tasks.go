@@ -26,7 +26,7 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 		case Points, Instants, Windows:
 			results[i], err = x.readPoints(ctx, *t)
 		case Pipeline:
-			results[i], err = x.runPipeline(ctx, t)
+			results[i], err = x.runStanding(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
 		case Halves:
