@@ -190,6 +190,8 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant
 	}
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
+	} else if !exists && here.Partitions < t.Settings.Partitions {
+		maps.Copy(o, catalog.ShardSizeOverride(t.Settings.Partitions)) // Its history would stay where it is put, however it grew.
 	}
 	if here.RetentionDays < t.Settings.RetentionDays {
 		o["retention_days"] = json.RawMessage(fmt.Sprint(t.Settings.RetentionDays))

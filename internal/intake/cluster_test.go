@@ -360,6 +360,7 @@ func (c *cluster) change(f func()) {
 
 func (c *cluster) configure(id string, change func(*tenant.Settings)) *tenant.Tenant {
 	settings := tenant.Defaults()
+	settings.Partitions = 8
 	change(&settings)
 	t := tenant.New(id, settings, seed, partitions)
 	c.change(func() { c.tenants[id] = t })

@@ -59,7 +59,7 @@ func agentBatch() (batch []model.Series) {
 
 func TestMakingBatchesAllocatesNothingOnceWarm(t *testing.T) {
 	var job write
-	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
+	team, batch := tenant.New("team", onEightPartitions(), 1, 512), agentBatch()
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		job.sort(model.NewHasher(1, team.ID), team.Layout, batch)
 		job.begin(team)
@@ -69,10 +69,16 @@ func TestMakingBatchesAllocatesNothingOnceWarm(t *testing.T) {
 
 func BenchmarkMakingBatches(b *testing.B) {
 	var job write
-	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
+	team, batch := tenant.New("team", onEightPartitions(), 1, 512), agentBatch()
 	for b.Loop() {
 		job.sort(model.NewHasher(1, team.ID), team.Layout, batch)
 		job.begin(team)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/point")
+}
+
+func onEightPartitions() tenant.Settings {
+	s := tenant.Defaults()
+	s.Partitions = 8
+	return s
 }

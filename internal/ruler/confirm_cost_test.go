@@ -37,7 +37,7 @@ func newCrowdCatalog(w *world, tenants int, text string) *crowdCatalog {
 			Tenant: id, Name: parsed.Name, YAML: []byte(text), Flow: parsed.Flow().Encode(), Owner: model.Partition(i % partitions),
 			Created: version, Revision: version, CreatedAt: time.Now().UnixMilli(), UpdatedAt: time.Now().UnixMilli(),
 		}
-		c.tenants[id], c.groups[id] = tenant.New(id, tenant.Defaults(), 1, partitions), []*catalog.RuleGroup{g}
+		c.tenants[id], c.groups[id] = tenant.New(id, onEightPartitions(), 1, partitions), []*catalog.RuleGroup{g}
 		c.byOwner[g.Owner] = append(c.byOwner[g.Owner], g)
 	}
 	return c

@@ -117,7 +117,7 @@ func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(
 func newWorld(t *testing.T, destinations ...string) *world {
 	w := &world{
 		t: t, epoch: time.Now().UnixMilli(), failing: map[string]bool{}, guarantee: rate.NewLimiter(1, 1),
-		tenant: tenant.New("acme", tenant.Defaults(), 1, partitions),
+		tenant: tenant.New("acme", onEightPartitions(), 1, partitions),
 	}
 	w.database.init()
 	w.destinations = destinations
@@ -513,4 +513,10 @@ func TestTheGroupOfADeletedTenantIsNotEvaluatedForTheNext(t *testing.T) {
 		w.load(`{name: g, rules: [{alert: High, expr: load > 5}]}`, 0)
 		assert.NotContains(t, w.runTo(200), "High")
 	})
+}
+
+func onEightPartitions() tenant.Settings {
+	s := tenant.Defaults()
+	s.Partitions = 8
+	return s
 }

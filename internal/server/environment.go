@@ -17,7 +17,10 @@ import (
 type environment struct {
 	clock clock.Clock
 	// fast says that a benchmark is taking the clock through days in seconds.
-	fast       bool
+	fast bool
+	// tenantPartitions is for catalog.InitialCluster.
+	tenantPartitions int
+
 	disk       vfs.FS
 	wrap       func(net.Conn, rpc.NodeID) net.Conn
 	wrapBucket func(bucket.Bucket) bucket.Bucket

@@ -5,6 +5,7 @@ package server
 import (
 	"math"
 	"os"
+	"strconv"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -20,9 +21,14 @@ func newEnvironment(data string) environment {
 		base = fastClock
 	}
 	faults := fault.New(base, vfs.OS(data))
-	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut, routes: func(n *node) []rest.Route {
-		return faults.Routes(fault.Cluster{Route: n.partitionOf, Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
-	}}
+	tenantPartitions, _ := strconv.Atoi(os.Getenv("TIDEMARK_TENANT_PARTITIONS")) // It is seldom set.
+	return environment{
+		clock: faults, fast: fast, tenantPartitions: tenantPartitions,
+		disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut,
+		routes: func(n *node) []rest.Route {
+			return faults.Routes(fault.Cluster{Route: n.partitionOf, Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
+		},
+	}
 }
 
 // partitionOf is fault.Cluster.Route.

@@ -62,7 +62,9 @@ func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 		ExpectsNobody: n.cfg.Expect == 1, ProofOfGrowth: n.proofOfGrowth(saved),
 		Saved: saved, Discarded: discarded, Lost: n.lost, Save: n.saveCatalog, Logger: n.cfg.Logger,
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
-			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
+			initial, err := balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
+			initial.TenantPartitions = n.env.tenantPartitions
+			return initial, err
 		},
 	}
 }

@@ -135,7 +135,7 @@ const defaultReplicaLabel = "__replica__"
 // Defaults returns the settings that apply when nobody has set any.
 func Defaults() Settings {
 	return Settings{
-		Partitions:            8,
+		Partitions:            1,
 		MaxSeries:             2_000_000,
 		OverSeriesLimit:       Retry,
 		RejectedMetrics:       []string{},

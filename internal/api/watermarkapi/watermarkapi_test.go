@@ -35,10 +35,10 @@ type fake struct {
 	body            string // of the next request
 }
 
-func named(id string) *tenant.Tenant { return tenant.New(id, tenant.Defaults(), 1, 16) }
+func named(id string) *tenant.Tenant { return tenant.New(id, wide(), 1, 16) }
 
 func (f *fake) Cluster() catalog.Cluster  { return catalog.Cluster{Seed: 1, Partitions: 16} }
-func (f *fake) Template() tenant.Settings { return tenant.Defaults() }
+func (f *fake) Template() tenant.Settings { return wide() }
 func (f *fake) Tenants() []*tenant.Tenant { return f.known }
 
 func (f *fake) Tenant(id string) (*tenant.Tenant, bool) {
@@ -221,3 +221,9 @@ func TestAnOperatorDeclaresNodesOrAZoneDead(t *testing.T) {
 }
 
 func (f *fake) Apply(context.Context, catalog.Change) error { return nil }
+
+func wide() tenant.Settings {
+	s := tenant.Defaults()
+	s.Partitions = 8
+	return s
+}

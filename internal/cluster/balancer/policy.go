@@ -17,17 +17,6 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-const (
-	// A tenant is resharded once it has had too many series in each partition for reshardAfter. One that has n times
-	// too many waits only an nth of that time. At the default max_series the wait is at least 48 minutes, which is longer
-	// than the series of a burst stay active after it.
-	reshardAfter = 2 * time.Hour
-	// Too many is over smallPartition, and over one part in partsOfNode of what a node holds for the other tenants.
-	// Resharding makes every series again while its senders wait, so it is left until moving replicas can no
-	// longer even out the nodes.
-	smallPartition, partsOfNode = 100_000, 16
-)
-
 // InitialCluster chooses a new cluster's ID and hash seed, and places its Raft groups on its first members.
 func InitialCluster(members []catalog.Member, partitions, replicas int) (catalog.InitialCluster, error) {
 	c := catalog.InitialCluster{
@@ -193,64 +182,6 @@ func (v view) moveComplete(id multiraft.Group) bool {
 	is := v.groups[id]
 	return want.Moving && is.Leader != 0 && v.reports[is.Leader].PlacementVersion >= want.Version && len(is.Learners) == 0 &&
 		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
-}
-
-// reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
-// has at most half of what is too many.
-//
-// A tenant that is growing into a raised limit does not wait, since resharding costs more with every series. Once it
-// has outgrown the default limit, it gets the size that forecast returns for it.
-func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id string) int, elapsed time.Duration) (changes []catalog.Change) {
-	reshard := func(t *tenant.Tenant, shardSize int) {
-		overrides := catalog.ShardSizeOverride(min(shardSize, v.cluster.Partitions))
-		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
-	}
-	defaultLimit := tenant.Defaults().MaxSeries
-	large := map[string]time.Duration{}
-	total, nodes := v.totalSeries(), v.storageNodes()
-	for _, t := range tenants {
-		usage, _ := v.groups.Usage(t)
-		series := usage.Series
-		shardSize := t.Settings.Partitions
-		if series > defaultLimit && series <= t.Settings.MaxSeries/2 {
-			if size := forecast(t.ID); size >= 2*shardSize {
-				reshard(t, size)
-				continue
-			}
-		}
-		most := max(smallPartition, (total-series)*min(v.cluster.Replicas, nodes)/max(nodes, 1)/partsOfNode)
-		if series <= most*shardSize || shardSize == v.cluster.Partitions {
-			continue
-		}
-		large[t.ID] = j.large[t.ID] + time.Duration(float64(elapsed)*float64(series)/float64(most*shardSize))
-		if large[t.ID] < reshardAfter {
-			continue
-		}
-		for 2*series > most*shardSize {
-			shardSize *= 2
-		}
-		reshard(t, shardSize)
-	}
-	j.large = large
-	return changes
-}
-
-func (v view) totalSeries() (total int) {
-	for _, g := range v.groups {
-		for _, u := range g.Usage {
-			total += u.Series
-		}
-	}
-	return total
-}
-
-func (v view) storageNodes() (nodes int) {
-	for _, m := range v.members {
-		if m.State == catalog.Active && m.Has(catalog.Storage) {
-			nodes++
-		}
-	}
-	return nodes
 }
 
 // storageChanges records which of some tenants have reached max_stored_bytes, and which are below it again. A partition

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // healthy returns the view of a new cluster in which all is as it should be.
@@ -97,61 +96,6 @@ func TestAMoveEndsOnlyUnderALeaderThatKnowsOfIt(t *testing.T) {
 
 	v.placements[0] = catalog.Placement{Voters: voters}
 	require.Equal(t, catalog.Removed, j.members(v, 0)[0].SetState.To)
-}
-
-func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
-	v, j := healthy(t, 3), newPolicy(time.Minute)
-	settings := tenant.Defaults()
-	settings.Partitions = 2
-	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
-	observe := func(series int, d time.Duration) []catalog.Change {
-		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: series}}}}
-		return j.reshardings(v, tenants, noForecast, d)
-	}
-	atTheDefaultLimit := settings.MaxSeries / tenant.Defaults().Partitions * settings.Partitions
-	for range 5 {
-		require.Empty(t, observe(atTheDefaultLimit, 45*time.Minute))
-		require.Empty(t, observe(1000, time.Minute))
-	}
-	require.Empty(t, observe(300_000, time.Hour))
-	require.JSONEq(t, "8", string(observe(300_000, time.Hour)[0].Configure.Overrides["partitions"]))
-
-	require.Empty(t, observe(1000, time.Minute))
-	require.Empty(t, observe(8_000_000, 2*time.Minute))
-	require.Len(t, observe(8_000_000, time.Minute), 1, "forty times too large, so it waits three minutes")
-}
-
-func TestATenantIsNotReshardedWhileItsPartitionsAreASmallPartOfANode(t *testing.T) {
-	v, j := healthy(t, 3), newPolicy(time.Minute)
-	settings := tenant.Defaults()
-	settings.Partitions = 2
-	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
-	beside := func(others int) []catalog.Change {
-		usage := map[string]statuspoll.Usage{"a": {Series: 2_000_000}, "b": {Series: others}}
-		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
-		return j.reshardings(v, tenants, noForecast, 24*time.Hour)
-	}
-	require.Empty(t, beside(20_000_000))
-	require.JSONEq(t, "8", string(beside(10_000_000)[0].Configure.Overrides["partitions"]))
-}
-
-func noForecast(string) int { return 0 }
-
-func TestATenantThatGrowsIntoARaisedLimitIsReshardedWhileThatIsCheap(t *testing.T) {
-	v := healthy(t, 3)
-	settings := tenant.Defaults()
-	settings.Partitions = 4
-	settings.MaxSeries = 12_000_000
-	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
-	at := func(series, forecast int) []catalog.Change {
-		usage := map[string]statuspoll.Usage{"a": {Series: series}}
-		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
-		return newPolicy(time.Minute).reshardings(v, tenants, func(string) int { return forecast }, time.Minute)
-	}
-	require.Empty(t, at(2_000_000, 12), "the limit alone proves nothing")
-	require.JSONEq(t, "12", string(at(2_100_000, 12)[0].Configure.Overrides["partitions"]))
-	require.Empty(t, at(2_100_000, 7), "too little would be gained")
-	require.Empty(t, at(7_000_000, 12), "it has done most of its growing")
 }
 
 func TestAFillingClusterIsWeighedAtOnceAndABurstSlowly(t *testing.T) {

@@ -47,6 +47,8 @@ type InitialCluster struct {
 	Voters map[multiraft.Group][]rpc.NodeID `json:"voters"`
 	// ForRestore is the first value of Snapshot.AwaitsSettings.
 	ForRestore bool `json:"for_restore,omitempty"`
+	// TenantPartitions, unless it is 0, replaces the default of the setting partitions. Only tests found such a cluster.
+	TenantPartitions int `json:"tenant_partitions,omitempty"`
 }
 
 // Role is a kind of work that a node does.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -21,6 +23,10 @@ type KeptNames struct {
 // defaults returns what applies to a tenant where neither it nor the template names a setting.
 func (s *state) defaults(r TenantRecord) tenant.Settings {
 	settings := tenant.Defaults()
+	settings.Partitions = cmp.Or(s.InitialCluster.TenantPartitions, settings.Partitions)
+	if s.Versions.Current < release.V11 {
+		settings.Partitions = partitionsBeforeV11
+	}
 	if r.KeepsSeriesNames || s.Versions.Current < release.V9 {
 		settings.OTLPScopeLabels, settings.InfluxBucketLabel = false, false
 	}

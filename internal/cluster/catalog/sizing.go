@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// seriesPerPartition is how many series a large tenant has in each partition when it is at its limit. With more
-	// the nodes are uneven and snapshots are large. With fewer, each of its queries has more partitions to search.
-	seriesPerPartition = 1_000_000
+	// SeriesPerPartition is how many series a tenant has in each partition when it is at its limit, be that the default or
+	// a larger one. With more the nodes are uneven and snapshots are large. With fewer, each of its queries waits for more nodes.
+	SeriesPerPartition = 2_000_000
+	// partitionsBeforeV11 is what the replicas of earlier releases give a new tenant.
+	partitionsBeforeV11 = 8
 	// memoryPerSeries is the --memory that one replica of a series calls for (see docs/capacity.md).
 	memoryPerSeries = 500
 )
@@ -25,27 +27,29 @@ func (c *Catalog) ShardSizeFor(id string, own tenant.Overrides) int {
 	if json.Unmarshal(own["max_series"], &limit) != nil {
 		return 0
 	}
-	size := (limit-1)/seriesPerPartition + 1
+	size := partitionsFor(limit)
 	usual := c.Template().Partitions
-	if size <= usual || size > read(c, func(s *state) int { return s.partitionsWithRoom(id, usual) }) {
+	if size <= usual || size > read(c, func(s *state) int { return s.partitionsWithRoom(id) }) {
 		return 0
 	}
 	return min(size, c.cluster.Partitions)
 }
 
-// partitionsWithRoom returns how many full partitions the cluster has memory for, less those of the other tenants
-// that are wider than usual.
-func (s *state) partitionsWithRoom(id string, usual int) int {
+func partitionsFor(series int) int { return (series-1)/SeriesPerPartition + 1 }
+
+// partitionsWithRoom returns how many full partitions the cluster has memory for, less those that other tenants may fill
+// by a limit of their own.
+func (s *state) partitionsWithRoom(id string) int {
 	var memory int64
 	for _, m := range s.members {
 		if m.Has(Storage) {
 			memory += m.Memory
 		}
 	}
-	room := int(memory / memoryPerSeries / seriesPerPartition / int64(s.InitialCluster.Cluster.Replicas))
-	for other, t := range s.Tenants {
-		if other != id && t.ShardSize > usual {
-			room -= t.ShardSize
+	room := int(memory / memoryPerSeries / SeriesPerPartition / int64(s.InitialCluster.Cluster.Replicas))
+	for other, t := range s.tenants {
+		if size := min(t.Settings.Partitions, partitionsFor(t.Settings.MaxSeries)); other != id && size > 1 && t.Overrides["max_series"] != nil {
+			room -= size
 		}
 	}
 	return room

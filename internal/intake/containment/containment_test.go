@@ -36,7 +36,9 @@ type world struct {
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{tenant: tenant.New("a", tenant.Defaults(), 1, 16)}
+	settings := tenant.Defaults()
+	settings.Partitions = 8
+	w := &world{tenant: tenant.New("a", settings, 1, 16)}
 	w.tenant.Settings.MaxSeriesPerMetric = limit
 	for _, network := range rpctest.New(t, 4) {
 		w.services = append(w.services, New(Config{

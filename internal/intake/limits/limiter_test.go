@@ -34,6 +34,7 @@ type world struct {
 
 func newWorld(t *testing.T, change func(*tenant.Settings)) *world {
 	settings := tenant.Defaults()
+	settings.Partitions = 8
 	change(&settings)
 	w := &world{networks: rpctest.New(t, 4), tenant: tenant.New("team", settings, 1, 512), stored: map[model.Partition]map[model.SeriesID]bool{}}
 	for _, n := range w.networks {

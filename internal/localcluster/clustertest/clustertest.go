@@ -36,8 +36,13 @@ func Build(t testing.TB) string {
 	return path
 }
 
+// NarrowTenants, in a Config's Env, has tenants start on one partition, as they do outside tests.
+const NarrowTenants = "TIDEMARK_TENANT_PARTITIONS=0"
+
 // Start starts a cluster that is killed when the test ends. The test fails if a
 // node has crashed or raced, and a failed test shows the end of each node's log.
+//
+// Its tenants start on eight partitions, so that a test with a few series covers what a large tenant meets.
 func Start(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	t.Helper()
 	if cfg.Binary == "" {
@@ -46,6 +51,7 @@ func Start(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}
+	cfg.Env = append([]string{"TIDEMARK_TENANT_PARTITIONS=8"}, cfg.Env...)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := localcluster.Start(ctx, cfg)

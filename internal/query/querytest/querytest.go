@@ -146,6 +146,7 @@ func (c *Cluster) await(ctx context.Context, ready func() bool) error {
 // nodes learn of it only when they next sync.
 func (c *Cluster) AddTenant(id string, adjust func(*tenant.Settings)) *tenant.Tenant {
 	settings := tenant.Defaults()
+	settings.Partitions = 8
 	adjust(&settings)
 	t := tenant.New(id, settings, seed, c.cfg.Partitions)
 	c.change(func() {

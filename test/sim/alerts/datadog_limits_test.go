@@ -14,7 +14,7 @@ func TestADatadogAgentsFirstPointsAreAwaitedInATenantWithItsOwnLateness(t *testi
 	if knownbug.Open(t, "A24", "early watermark") {
 		return
 	}
-	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) { w.addDatadogAgents(tenant.Defaults(), 2) })
+	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) { w.addDatadogAgents(onAllPartitions(), 2) })
 }
 
 func TestTwoDatadogAgentsThatFailBeforeTheirHostsAreReadAreBothAwaited(t *testing.T) {
@@ -22,7 +22,7 @@ func TestTwoDatadogAgentsThatFailBeforeTheirHostsAreReadAreBothAwaited(t *testin
 		return
 	}
 	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
-		settings, pace := tenant.Defaults(), tenant.DatadogPace()
+		settings, pace := onAllPartitions(), tenant.DatadogPace()
 		settings.LatenessSeconds, settings.RetryHorizonSeconds = pace.LatenessSeconds, pace.RetryHorizonSeconds
 		agents := w.addDatadogAgents(settings, 1).agents
 		w.Pass(2 * time.Minute)

@@ -16,7 +16,7 @@ import (
 func TestHostsOfOneNameAreAwaitedWhenTheirWayToOneOfTwoNodesIsCut(t *testing.T) {
 	eachOf(t, map[string]bool{"with up": true, "without": false}, func(t *testing.T, hasUp bool) {
 		playOutage(t, 3, 0, unwatched, true, likePrometheus, func(w *world) {
-			team := w.newTenant("a", tenant.Defaults())
+			team := w.newTenant("a", onAllPartitions())
 			w.announceTenant(team)
 			w.teams = append(w.teams, team)
 			for i := range 6 {

@@ -14,7 +14,7 @@ import (
 // playSite tells a story of a source of so many hosts, whose tenant has another source that stays well.
 func playSite(t *testing.T, hosts int, label func(*agent), story func(*world, []*agent)) {
 	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
-		team := w.newTenant("a", tenant.Defaults())
+		team := w.newTenant("a", onAllPartitions())
 		w.announceTenant(team)
 		w.teams = append(w.teams, team)
 		for i := range hosts + 2 {

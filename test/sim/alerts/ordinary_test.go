@@ -308,7 +308,7 @@ func TestNodesThatCannotReachTheirExternalURLHoldNobodyForLong(t *testing.T) {
 func TestOneOfAFewHostsThatDiesPagesAsInHealth(t *testing.T) {
 	eachOf(t, map[string]int{"the only one": 1, "one of two": 2, "one of three": 3}, func(t *testing.T, hosts int) {
 		playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
-			small := w.newTenant("a", tenant.Defaults())
+			small := w.newTenant("a", onAllPartitions())
 			w.announceTenant(small)
 			w.teams = append(w.teams, small)
 			for i := range hosts {

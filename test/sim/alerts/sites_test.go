@@ -14,7 +14,7 @@ import (
 func playUnnamedSites(t *testing.T, story func(w *world, eu, us []*agent)) {
 	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
 		w.forwardedFor = true
-		team := w.newTenant("a", tenant.Defaults())
+		team := w.newTenant("a", onAllPartitions())
 		w.announceTenant(team)
 		w.teams = append(w.teams, team)
 		for i := range 10 {

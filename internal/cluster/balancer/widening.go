@@ -1,0 +1,106 @@
+package balancer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A tenant starts on one partition, since each read waits for a majority of each of its partitions. It is never narrowed,
+// and resharding makes its series again. So it is left until moving replicas can no longer even out the nodes. See
+// journal/narrow-tenants.md.
+
+const (
+	// Too many series for a partition is over smallPartition, and over one part in partsOfNode of what a node holds for
+	// the other tenants.
+	smallPartition, partsOfNode = 250_000, 8
+	// A tenant is resharded once it has had too many for reshardAfter. One that has n times too many waits only an nth of
+	// that time. But within the default max_series it waits outlastsBurst, by when the series of a burst are idle.
+	reshardAfter, outlastsBurst = 2 * time.Hour, 48 * time.Minute
+	// A tenant with fewer partitions than this is narrow. It does not wait if it is too much for its few nodes.
+	narrow = 8
+)
+
+// reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
+// has at most half of what is too many.
+//
+// A tenant that is growing into a raised limit does not wait, since resharding costs more with every series. Once it
+// has outgrown the default limit, it gets the size that forecast returns for it.
+func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id string) int, elapsed time.Duration) (changes []catalog.Change) {
+	reshard := func(t *tenant.Tenant, shardSize int) {
+		overrides := catalog.ShardSizeOverride(min(shardSize, v.cluster.Partitions))
+		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+	}
+	defaultLimit := tenant.Defaults().MaxSeries
+	large := map[string]time.Duration{}
+	total, nodes := v.totalSeries(), v.storageNodes()
+	for _, t := range tenants {
+		usage, _ := v.groups.Usage(t)
+		series := usage.Series
+		shardSize := t.Settings.Partitions
+		// Limits are not exact, so a tenant that is held at one may be a little beyond it.
+		beyond := func(limit int) bool { return series > limit+limit/20 }
+		if beyond(defaultLimit) && series <= t.Settings.MaxSeries/2 {
+			if size := forecast(t.ID); size >= 2*shardSize {
+				reshard(t, size)
+				continue
+			}
+		}
+		most := max(smallPartition, (total-series)*min(v.cluster.Replicas, nodes)/max(nodes, 1)/partsOfNode)
+		if series <= most*shardSize || shardSize == v.cluster.Partitions {
+			continue
+		}
+		pace := float64(series) / float64(most*shardSize)
+		if !beyond(defaultLimit) {
+			pace = min(pace, float64(reshardAfter)/float64(outlastsBurst))
+		}
+		large[t.ID] = j.large[t.ID] + time.Duration(float64(elapsed)*pace)
+		isUrgent := shardSize < narrow && (beyond(catalog.SeriesPerPartition*shardSize) || v.isCramped(t))
+		if large[t.ID] < reshardAfter && !isUrgent {
+			continue
+		}
+		for 2*series > most*shardSize {
+			shardSize *= 2
+		}
+		reshard(t, shardSize)
+	}
+	j.large = large
+	return changes
+}
+
+// isCramped reports whether one of a tenant's nodes is short of memory, while a node that it does not use has room.
+func (v view) isCramped(t *tenant.Tenant) bool {
+	own := map[rpc.NodeID]bool{}
+	short := false
+	for _, p := range t.Layout.Partitions() {
+		for _, id := range v.placements[multiraft.Group(p)].Voters {
+			own[id], short = true, short || v.reports[id].ShortOfMemory
+		}
+	}
+	return short && slices.ContainsFunc(v.members, func(m catalog.Member) bool {
+		report, answered := v.reports[m.ID]
+		return answered && m.State == catalog.Active && m.Has(catalog.Storage) && !own[m.ID] && !report.ShortOfMemory
+	})
+}
+
+func (v view) totalSeries() (total int) {
+	for _, g := range v.groups {
+		for _, u := range g.Usage {
+			total += u.Series
+		}
+	}
+	return total
+}
+
+func (v view) storageNodes() (nodes int) {
+	for _, m := range v.members {
+		if m.State == catalog.Active && m.Has(catalog.Storage) {
+			nodes++
+		}
+	}
+	return nodes
+}
