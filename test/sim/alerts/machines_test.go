@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // playSite tells a story of a source of so many hosts, whose tenant has another source that stays well.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // playUnnamedSites tells a story of two sites of five hosts each, which write to one load balancer and set no header.
