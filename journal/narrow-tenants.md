@@ -1,0 +1,44 @@
+# How many partitions should a tenant have?
+
+Date: 2027-01-10. Status: current.
+
+Area: Tenants, strangers and overload
+
+**Problem.** A read waits for a majority of each of its tenant's partitions. Every tenant had eight or more, so [with a zone dark](where-the-time-goes-again.md) a dashboard waited for the slowest of 11 nodes on average,
+and its p99 was 413 ms. A tenant of one host also had 24 records in the watermarks, and each of its reports went to up to 24 nodes.
+
+**Decision.** A tenant starts on one partition, and has one for each 2 million of a raised `max_series`. It widens by the [fences](widening.md) that were there.
+
+**Invariant.** A point's partition follows from its series and its timestamp, and never changes once the point may have been stored. Only the first width is new, and it is an entry's effect, so it changes with cluster version 11.
+
+## The widths
+
+We placed Harborlight's 30,000 tenants on 512 partitions and 24 nodes in three zones, with the real planner and random layouts, for 20 seeds. These are medians, **from a model and not from running nodes**.
+Dashboards are drawn half by tenant and half by host, as the benchmark's are. A *bundle* is some partitions that are placed together, and that a tenant fills before it takes another's.
+
+| At least; one for each so much of `max_series` | Dashboards on one set of replicas | Nodes that they meet with a zone dark | The largest tenant's | Fullest node, as placed | Once balanced | Most led | Copied for that |
+|---|---|---|---|---|---|---|---|
+| 8; 1M, as before | 0% | 11.4 | 16 | 1.18 | 1.05 | 1.08 | 3% |
+| 1; 1M | 74% | 4.8 | 16 | 1.19 | 1.04 | 1.08 | 4% |
+| **1; 2M** | **74%** | **4.4** | 16 | 1.29 | 1.05 | 1.10 | 7% |
+| 1; 4M | 77% | 3.8 | 14 | 1.36 | 1.05 | 1.13 | 10% |
+| 1; 2M, in bundles of 2 | 77% | 3.8 | 14 | 1.49 | 1.05 | 1.24 | 14% |
+| 1; 2M, in bundles of 4 | 81% | 3.0 | 10 | 1.51 | 1.05 | 1.51 | 15% |
+| The same, but moved one by one | 78% | 3.7 | 13 | 1.51 | 1.04 | 1.14 | 14% |
+| 1; 2M, in bundles of 8 | 86% | 2.5 | 6 | 1.64 | 1.17 | 2.10 | 21% |
+
+In the chosen row 97% of the rules meet one set.
+
+**We had meant to widen within one set of replicas first, and did not build it.** Nearly all of the gain comes from the first partition holding 2 million series. Bundles add 7 points, copy twice as much, and lose most of that if the balancer may part them.
+A tenant's partitions could be chosen by their nodes' load, which would copy nothing. But a recovery finds a forgotten tenant's partitions by its name alone, and could then not.
+
+**What this cannot do.** A tenth of the benchmark's dashboards are the largest tenant's, whose 30 million series fit on no one set. They still meet all nodes, and so decide the p99.
+
+## When it widens
+
+The old rule would have spread a burst of 2 million series over 64 partitions for good, after six minutes. So within the default limit a tenant now waits at least 48 minutes, by when a burst's series are idle.
+One partition has no room to wait in, though. A narrow tenant that passes the default limit, or whose nodes run short of memory while others have room, is widened at the next poll.
+
+## Tests
+
+Most tests have a few series and mean to cover many partitions. Their clusters are founded so that tenants start on eight, which only a build with the fault endpoint allows. `tidemark-lab verify` and the simulation already gave their tenants one partition or several, and widened them under faults.
