@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
 )
 
 // playUnnamedSites tells a story of two sites of five hosts each, which write to one load balancer and set no header.
