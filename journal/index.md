@@ -105,6 +105,7 @@
 - [A moved rule group says so](moved-rule-groups.md)
 - [Muting by the time of the data](muting-by-the-time-of-the-data.md)
 - [Calling things what the field calls them](names.md)
+- [How many partitions should a tenant have?](narrow-tenants.md)
 - [How do `extra_label` and `extra_filters[]` narrow a read?](narrowing-reads.md)
 - [A newcomer follows the docs](newcomer.md)
 - [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md)
