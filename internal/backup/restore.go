@@ -322,7 +322,7 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 	groups := r.catalog.RuleGroups(id)
 	var texts [][]byte
 	for _, g := range groups {
-		texts = append(texts, g.YAML)
+		texts = append(texts, g.YAML.Bytes())
 	}
 	for _, i := range r.how.LoadOrder(texts) {
 		g := groups[i]
@@ -348,7 +348,7 @@ func (r *restore) restoreRuleGroups(ctx context.Context, id string) error {
 }
 
 func (r *restore) sendGroup(ctx context.Context, g *catalog.RuleGroup, headers ...string) error {
-	return sendVerbatim(ctx, r.to.As(g.Tenant), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML, headers...)
+	return sendVerbatim(ctx, r.to.As(g.Tenant), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML.Bytes(), headers...)
 }
 
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {

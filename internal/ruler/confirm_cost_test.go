@@ -34,7 +34,7 @@ func newCrowdCatalog(w *world, tenants int, text string) *crowdCatalog {
 	for i := range tenants {
 		id, version := fmt.Sprint("t", i), uint64(i+1)
 		g := &catalog.RuleGroup{
-			Tenant: id, Name: parsed.Name, YAML: []byte(text), Flow: parsed.Flow().Encode(), Owner: model.Partition(i % partitions),
+			Tenant: id, Name: parsed.Name, YAML: catalog.TextOf([]byte(text)), Flow: catalog.TextOf(parsed.Flow().Encode()), Owner: model.Partition(i % partitions),
 			Created: version, Revision: version, CreatedAt: time.Now().UnixMilli(), UpdatedAt: time.Now().UnixMilli(),
 		}
 		c.tenants[id], c.groups[id] = tenant.New(id, onEightPartitions(), 1, partitions), []*catalog.RuleGroup{g}

@@ -89,7 +89,7 @@ func (s *step) rulesInForce() *rules.Group {
 	if s.work.finishes != ahead.Revision {
 		s.work.finishing, s.work.finishes = s.work.group, ahead.Revision
 		// It was valid when it ran. If it no longer is, the new rules are the best that there is.
-		if old, err := parse(s.cfg.Processors, &catalog.RuleGroup{Tenant: s.tenantID, YAML: ahead.Source}); err == nil {
+		if old, err := parse(s.cfg.Processors, &catalog.RuleGroup{Tenant: s.tenantID, YAML: catalog.TextOf(ahead.Source)}); err == nil {
 			s.work.finishing = s.work.group.Finishing(old, s.tenantGroups.graph())
 		}
 	}

@@ -197,7 +197,7 @@ func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {
 		op := rulestate.RecordAhead{Group: s.lane, Expect: state.Next}
 		op.Ahead = rulestate.Ahead{Revision: s.source.Revision, Through: through}
 		if logged() == 0 {
-			op.Ahead.Source = s.source.YAML
+			op.Ahead.Source = s.source.YAML.Bytes()
 		}
 		if err := s.commit(ctx, op); err != nil {
 			return err

@@ -132,7 +132,7 @@ func (s *Scheduler) placesOfNamesakes(tenant string, pages []*rulestate.Page) ma
 // hasAlert decodes only the flows whose bytes have the name, since a tenant may have thousands. A group from
 // before there were flows is taken to have it, because asking costs less than parsing.
 func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
-	return len(source.Flow) == 0 || (bytes.Contains(source.Flow, name) && flowOf(s.cfg.Processors, source).HasAlert(string(name)))
+	return source.Flow.IsZero() || (bytes.Contains(source.Flow.Bytes(), name) && flowOf(s.cfg.Processors, source).HasAlert(string(name)))
 }
 
 // serveNamesakes answers only once the log has confirmed that this node leads. An old answer could name as firing a page

@@ -273,7 +273,7 @@ func (s *Scheduler) passedByReaders(ctx context.Context, tenant string, finished
 		feeds := rules.Feeds(recorders)
 		for _, source := range listed {
 			// Asking after a group that has no flow costs less than parsing it.
-			if flow, ok := rules.StoredFlow(source.Flow, source.YAML); !ok || feeds(flow) {
+			if flow, ok := rules.StoredFlow(source.Flow.Bytes(), source.YAML.Bytes()); !ok || feeds(flow) {
 				readers = append(readers, source)
 			}
 		}

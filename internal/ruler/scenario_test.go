@@ -163,7 +163,7 @@ func (w *world) status() string {
 		if g.Wait != nil {
 			fmt.Fprintf(&out, ", waits for %v", g.Wait)
 		}
-		parsed, _ := rules.Parse(g.Source.YAML)
+		parsed, _ := rules.Parse(g.Source.YAML.Bytes())
 		for _, r := range parsed.Rules {
 			if text := g.Rules[r.Key].Error; text != "" {
 				fmt.Fprintf(&out, "\n  %s fails: %s", r.Name, text)

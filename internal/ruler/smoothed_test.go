@@ -31,6 +31,6 @@ func TestASmoothedRuleWaitsForThePointAfterItsWindow(t *testing.T) {
 }
 
 func TestASmoothedGroupThatTheLastReleaseDefinedIsNotTakenForLate(t *testing.T) {
-	source := &catalog.RuleGroup{YAML: []byte(smoothedGroup)}
+	source := &catalog.RuleGroup{YAML: catalog.TextOf([]byte(smoothedGroup))}
 	assert.Equal(t, 15*time.Second, behind(source, progress{Next: 1_000_000}, 1_315_000))
 }

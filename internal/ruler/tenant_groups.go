@@ -142,7 +142,7 @@ func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
 // parse parses a group in its tenant's turn. A node that comes to lead thousands of groups at once would otherwise
 // leave no processor for its logs and dashboards. Nothing cancels the wait, since other groups may need the result.
 func parse(p Processors, source *catalog.RuleGroup) (g *rules.Group, err error) {
-	failure := p.RunWhole(context.Background(), source.Tenant, func() { g, err = rules.Parse(source.YAML) })
+	failure := p.RunWhole(context.Background(), source.Tenant, func() { g, err = rules.Parse(source.YAML.Bytes()) })
 	if g != nil {
 		g.Anchor = source.Anchor
 	}
@@ -151,7 +151,7 @@ func parse(p Processors, source *catalog.RuleGroup) (g *rules.Group, err error) 
 
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
 func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
-	if flow, ok := rules.StoredFlow(source.Flow, source.YAML); ok {
+	if flow, ok := rules.StoredFlow(source.Flow.Bytes(), source.YAML.Bytes()); ok {
 		flow.Anchor = source.Anchor
 		return flow
 	}

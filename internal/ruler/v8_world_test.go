@@ -61,7 +61,7 @@ func (r *fakeReplica) withGaps(entry []byte) []byte {
 			if a == nil || a.Skipped || state == nil || source.Created != a.Group || source.Revision != state.Revision {
 				continue
 			}
-			if g, err := rules.Parse(source.YAML); err == nil {
+			if g, err := rules.Parse(source.YAML.Bytes()); err == nil {
 				addGaps(a, g, state)
 			}
 		}

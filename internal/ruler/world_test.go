@@ -304,12 +304,12 @@ func (w *world) put(name, text string, owner model.Partition) {
 	w.version++
 	now := time.Now().UnixMilli() + w.ahead.Load()
 	g := &catalog.RuleGroup{
-		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Owner: owner,
+		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: catalog.TextOf([]byte(text)), Owner: owner,
 		Created: w.version, Revision: w.version, CreatedAt: now, UpdatedAt: now,
 	}
 	// Groups from before cluster version 2 have no flow.
-	if parsed, err := rules.Parse(g.YAML); err == nil && w.version%3 != 0 {
-		g.Flow = parsed.Flow().Encode()
+	if parsed, err := rules.Parse(g.YAML.Bytes()); err == nil && w.version%3 != 0 {
+		g.Flow = catalog.TextOf(parsed.Flow().Encode())
 	}
 	g.Anchor = w.anchorOf(g)
 	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
@@ -326,13 +326,13 @@ func (w *world) put(name, text string, owner model.Partition) {
 
 // anchorOf does what the API does.
 func (w *world) anchorOf(g *catalog.RuleGroup) int64 {
-	parsed, err := rules.Parse(g.YAML)
+	parsed, err := rules.Parse(g.YAML.Bytes())
 	if err != nil || w.clusterVersion().WritesV10() {
 		return 0
 	}
 	var neighbours []rules.Neighbour
 	for _, other := range w.groups {
-		if flow, err := rules.FlowOf(other.Flow, other.YAML); err == nil && other.Name != g.Name {
+		if flow, err := rules.FlowOf(other.Flow.Bytes(), other.YAML.Bytes()); err == nil && other.Name != g.Name {
 			neighbours = append(neighbours, rules.Neighbour{Flow: flow})
 		}
 	}

@@ -75,6 +75,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		ClusterVersion: n.clusterVersion,
 	})
 	catalogReplica := catalog.NewReplica(n.catalog.InitialCluster())
+	n.tasks = append(n.tasks, n.shelveRules(catalogReplica))
 	logs, err := n.dir.Logs()
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func (n *node) assembleBudgets(service *containment.Service) {
 func (n *node) recordedMetrics(id string) map[string]bool {
 	recorded := map[string]bool{"ALERTS": true, "ALERTS_FOR_STATE": true}
 	for _, g := range n.catalog.RuleGroups(id) {
-		flow, _ := rules.DecodeFlow(g.Flow) // A group that an early release stored does not say what it records.
+		flow, _ := rules.DecodeFlow(g.Flow.Bytes()) // A group that an early release stored does not say what it records.
 		for _, metric := range flow.RecordedMetrics() {
 			recorded[metric] = true
 		}

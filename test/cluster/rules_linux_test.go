@@ -64,11 +64,11 @@ func TestTenantsCannotFillTheNodesThroughTheCatalog(t *testing.T) {
 	t.Parallel()
 	const limit = 512 << 20
 	args := func(int) []string { return []string{fmt.Sprintf("--memory=%dMiB", limit>>20)} }
-	// Each node evaluates a quarter of the groups, but has the text of all.
+	// Each node evaluates a quarter of the groups, but saves the text of all.
 	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 4, Replicas: 1, Partitions: 16, Args: args})
-	// A comment takes room in the catalog, and next to none once it is parsed.
+	// A comment takes room in the catalog, unless it compresses well, and next to none once it is parsed.
 	put := func(tenant, name string, commentBytes int) (a answer) {
-		group := fmt.Sprintf("name: %s\nrules:\n- {alert: A, expr: up == 0} # %s\n", name, strings.Repeat("x", commentBytes))
+		group := fmt.Sprintf("name: %s\nrules:\n- {alert: A, expr: up == 0} # %s\n", name, noise(commentBytes))
 		for a.status = http.StatusServiceUnavailable; a.status == http.StatusServiceUnavailable; {
 			a = call("POST", c.Nodes[0].URL+"/prometheus/config/v1/rules/n", group, "X-Scope-OrgID", tenant)
 		}

@@ -212,7 +212,7 @@ func addUser(users *[]string, name string) {
 
 func (f *findings) addGroup(g *catalog.RuleGroup) {
 	name := g.Namespace + "/" + g.Name
-	reads, unknown, err := rules.ReadsOf(g.Flow, g.YAML)
+	reads, unknown, err := rules.ReadsOf(g.Flow.Bytes(), g.YAML.Bytes())
 	f.warnUnless(err == nil, "the rule group "+name+" cannot be parsed, so it may use any metric")
 	f.warnUnless(!unknown, "a template of the rule group "+name+" makes up its query as it runs, so it may use any metric")
 	for _, selector := range reads {

@@ -93,7 +93,7 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 	for _, source := range groups {
 		status := ruler.GroupStatus{Source: source, Wait: &ruler.Wait{Reason: ruler.WaitLog, Detail: "no majority"}}
 		if source.Namespace != "lost" {
-			g, _ := rules.Parse(source.YAML)
+			g, _ := rules.Parse(source.YAML.Bytes())
 			status.Known, status.Confirmed = true, true
 			status.Last = 60_000
 			status.Next = 90_000

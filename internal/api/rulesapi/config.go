@@ -142,7 +142,7 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 // listEntry returns a group's part of the list. The first group of a namespace brings its heading.
 func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 	var written rules.Definition
-	if err := yaml.Unmarshal(g.YAML, &written); err != nil {
+	if err := yaml.Unmarshal(g.YAML.Bytes(), &written); err != nil {
 		return nil, err
 	}
 	// Groups are encoded under a heading that is then cut off, so that they are indented to fit under any other.
@@ -163,7 +163,7 @@ func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
 	if groups, ok := a.configured(w, r, tenant); ok {
 		w.Header().Set("ETag", strconv.Quote(groups[0].ETag()))
-		writeYAML(w, groups[0].YAML)
+		writeYAML(w, groups[0].YAML.Bytes())
 	}
 }
 
@@ -187,7 +187,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the rule group: %v", err)
 		return
 	}
-	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text, Exempt: rest.IsVerbatim(r)}
+	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: catalog.TextOf(text), Exempt: rest.IsVerbatim(r)}
 	isRestored := group.Exempt || a.isMigrated(r, tenant)
 	a.admission.withParser(r, tenant, func() { err = a.check(&group, isRestored) })
 	if err != nil {
@@ -244,10 +244,11 @@ func (a api) isMigrated(r *http.Request, tenant string) bool {
 
 // check parses a group's YAML, and fills in what the catalog must know of it.
 func (a api) check(group *catalog.RuleGroup, wasStored bool) error {
-	if rules.ParsingBytes(group.YAML) > a.admission.maxParsingBytes {
+	text := group.YAML.Bytes()
+	if rules.ParsingBytes(text) > a.admission.maxParsingBytes {
 		return errors.New("its YAML has too many keys and values for a node with this --memory: split it")
 	}
-	g, err := rules.Parse(group.YAML)
+	g, err := rules.Parse(text)
 	if err != nil {
 		return err
 	}
@@ -260,8 +261,8 @@ func (a api) check(group *catalog.RuleGroup, wasStored bool) error {
 	group.Rules = max(len(g.Rules), 1) // An empty group is scheduled too, so max_rules must bound those.
 	group.Bytes = g.Bytes
 	// YAML's aliases can make the flow far longer than the text, and every node would have to keep it.
-	if flow := g.Flow().Encode(); len(flow) <= len(group.YAML) {
-		group.Flow = flow
+	if flow := g.Flow().Encode(); len(flow) <= len(text) {
+		group.Flow = catalog.TextOf(flow)
 	}
 	group.UpdatedAt = a.reporter.Now()
 	if err := g.CheckPinned(group.UpdatedAt); err != nil {

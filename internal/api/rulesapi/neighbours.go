@@ -27,9 +27,9 @@ func (a api) checkBesideOthers(group *catalog.RuleGroup, g *rules.Group, wasStor
 		if other.Namespace == group.Namespace && other.Name == group.Name {
 			continue
 		}
-		flow, _ := rules.FlowOf(other.Flow, other.YAML) // A group that is not valid reads and writes nothing.
+		flow, _ := rules.FlowOf(other.Flow.Bytes(), other.YAML.Bytes()) // A group that is not valid reads and writes nothing.
 		neighbours = append(neighbours, rules.Neighbour{Name: other.Namespace + "/" + other.Name, Flow: flow, Parse: func() *rules.Group {
-			parsed, _ := rules.Parse(other.YAML)
+			parsed, _ := rules.Parse(other.YAML.Bytes())
 			return parsed
 		}})
 	}

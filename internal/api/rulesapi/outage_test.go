@@ -37,7 +37,7 @@ func (f *slowFake) RuleGroups(string) []*catalog.RuleGroup {
 	if f.caughtUp.Load() {
 		name = "New"
 	}
-	return []*catalog.RuleGroup{{Namespace: "n", Name: "g", YAML: []byte("{name: g, rules: [{alert: " + name + ", expr: up}]}")}}
+	return []*catalog.RuleGroup{{Namespace: "n", Name: "g", YAML: catalog.TextOf([]byte("{name: g, rules: [{alert: " + name + ", expr: up}]}"))}}
 }
 
 func (f *slowFake) Status(ctx context.Context, groups []*catalog.RuleGroup) []ruler.GroupStatus {

@@ -77,7 +77,7 @@ func listsBy(network *rpc.Network) func(path string) string {
 		return marks.Outlooks(ctx, []*tenant.Tenant{cluster.tenant})[0].Tenant
 	}
 	reporter := ruler.NewScheduler(ruler.Config{Catalog: cluster, Marks: marks, Network: network, SilentFor: network.SilentFor, Clock: clock.System()})
-	groups := &fake{groups: []*catalog.RuleGroup{{Tenant: "a", Namespace: "n", Name: "g", Created: 1, YAML: []byte(oneAlert)}}}
+	groups := &fake{groups: []*catalog.RuleGroup{{Tenant: "a", Namespace: "n", Name: "g", Created: 1, YAML: catalog.TextOf([]byte(oneAlert))}}}
 	routes := Routes(groups, reporter, watermark, scheduler.New(clock.System(), scheduler.Idle(4), func() int64 { return 1 << 30 }), 1<<30)
 	return func(path string) string {
 		w := httptest.NewRecorder()

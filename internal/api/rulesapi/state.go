@@ -462,7 +462,7 @@ func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
 
 // parse returns a group with only the rules that pass the filter, and whether it is to be listed.
 func (f filter) parse(source *catalog.RuleGroup) (_ *rules.Group, listed bool, _ error) {
-	g, err := rules.Parse(source.YAML)
+	g, err := rules.Parse(source.YAML.Bytes())
 	if err != nil {
 		return &rules.Group{}, true, nil // Its status says what is wrong with it.
 	}

@@ -104,7 +104,7 @@ func (s Snapshot) SumsOf(id string) Sums {
 	}
 	sums := SumsOfSettings(s.Tenants[id].Overrides)
 	for _, g := range s.RuleGroups[id] {
-		sums[GroupItem(g)] = xxh3.Hash(g.YAML)
+		sums[GroupItem(g)] = xxh3.Hash(g.YAML.Bytes())
 	}
 	if pager := s.Pagers[id]; pager != nil {
 		sums[PagerItem] = xxh3.Hash(pager.Config)

@@ -13,6 +13,7 @@
 //     sends voids its earlier attempts, so that none can arrive late and undo it.
 //   - Whatever a copy returns is immutable.
 //   - Tenants cannot make the catalog too large for one call, or for a node's memory (room.go).
+//   - Every copy on a disk, and every one that is sent, has the text of all rules. A node's memory has only those that it needs (shelf.go).
 package catalog
 
 import (
@@ -122,12 +123,12 @@ type RuleGroup struct {
 	Tenant    string `json:"tenant"`
 	Namespace string `json:"namespace"`
 	Name      string `json:"name"`
-	YAML      []byte `json:"yaml"`
+	YAML      Text   `json:"yaml"`
 	Rules     int    `json:"rules"`
 	// Bytes is the memory that the group takes once it is parsed, as the node that took it estimated.
 	Bytes int `json:"bytes"`
 	// Flow sums up what the group reads and writes, as package rules encodes it. Without it, the YAML has to be parsed for that.
-	Flow []byte `json:"flow,omitempty"`
+	Flow Text `json:"flow,omitzero"`
 	// Exempt asks that the tenant's limits on rules not be checked, as for a restore. It is set only in a Change.
 	Exempt bool `json:"exempt,omitempty"`
 	// Resumes, from cluster version 11, says that the group was restored, so that its rules go on from stored records.

@@ -51,7 +51,7 @@ func configure(id, text string) Change {
 }
 
 func put(namespace, name, yaml string, rules int) Change {
-	return Change{PutGroup: &RuleGroup{Tenant: "a", Namespace: namespace, Name: name, YAML: []byte(yaml), Rules: rules}}
+	return Change{PutGroup: &RuleGroup{Tenant: "a", Namespace: namespace, Name: name, YAML: TextOf([]byte(yaml)), Rules: rules}}
 }
 
 func requireRefused(t *testing.T, s *state, c Change, message string) {
@@ -127,7 +127,7 @@ func TestAllTenantsRulesTogetherFitEachNode(t *testing.T) {
 		require.NoError(t, s.apply(Change{Join: &m}))
 	}
 	group := func(tenant string, number, bytes int) Change {
-		return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: fmt.Sprint(number), YAML: fmt.Append(nil, bytes), Bytes: bytes}}
+		return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: fmt.Sprint(number), YAML: TextOf(fmt.Append(nil, bytes)), Bytes: bytes}}
 	}
 	for _, tenant := range []string{"a", "b", "c", "d"} {
 		require.NoError(t, s.apply(configure(tenant, `{}`)))
@@ -186,7 +186,7 @@ func TestARuleGroupKeepsItsOwner(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 1, "max_rules": 5}`), put("n", "g", "old", 2), put("m", "g", "other", 1),
 		Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: 1, ShardSize: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
 	owner, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
-	require.Equal(t, []any{"new", owner, uint64(2), uint64(5)}, []any{string(g.YAML), g.Owner, g.Created, g.Revision})
+	require.Equal(t, []any{"new", owner, uint64(2), uint64(5)}, []any{string(g.YAML.Bytes()), g.Owner, g.Created, g.Revision})
 	require.Len(t, s.groupsByOwner[owner], 2)
 	requireRefused(t, s, put("n", "h", "more", 1), "max_rules of 5")
 

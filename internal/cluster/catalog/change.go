@@ -463,7 +463,7 @@ func (s *state) putGroup(g RuleGroup) error {
 	if exists {
 		old = groups[i]
 		after = groups[i+1:]
-		if bytes.Equal(old.YAML, g.YAML) {
+		if old.YAML.Equal(g.YAML) {
 			return nil
 		}
 		g.Owner = old.Owner

@@ -46,7 +46,7 @@ func (s *state) meetsCondition(c Change) bool {
 		return true
 	case c.PutGroup != nil:
 		old := s.group(c.PutGroup)
-		etag, done = old.ETag(), old != nil && bytes.Equal(old.YAML, c.PutGroup.YAML)
+		etag, done = old.ETag(), old != nil && old.YAML.Equal(c.PutGroup.YAML)
 	case c.DeleteGroups != nil:
 		old := s.group(&RuleGroup{Tenant: c.DeleteGroups.Tenant, Namespace: c.DeleteGroups.Namespace, Name: c.DeleteGroups.Name})
 		etag, done = old.ETag(), old == nil

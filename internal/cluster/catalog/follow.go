@@ -266,7 +266,7 @@ func (c *Catalog) silenceOfMajority() time.Duration {
 
 // JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
 func (c *Catalog) JSON(ctx context.Context) ([]byte, error) {
-	return c.encodings.join(ctx, func() ([]byte, error) { return json.Marshal(c.Snapshot()) })
+	return c.encodings.join(ctx, func() ([]byte, error) { return c.Snapshot().encode() })
 }
 
 // EnsureTenant returns a tenant, which it creates if there is none.
@@ -292,7 +292,9 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
-	g.Resumes = g.Exempt && !c.Versions().Current.WritesV10()
+	if !c.Versions().Current.WritesV10() {
+		g.Resumes, g.YAML = g.Exempt, g.YAML.packed()
+	}
 	return c.Apply(ctx, Change{PutGroup: &g, IfMatch: ifMatch})
 }
 

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -137,7 +136,7 @@ func (s *state) hasRoomToKeep(g *RuleGroup, growth, room int) bool {
 	parsed := 0
 	groups := s.RuleGroups[g.Tenant]
 	if i, exists := slices.BinarySearchFunc(groups, g, compareGroups); exists {
-		if bytes.Equal(groups[i].YAML, g.YAML) {
+		if groups[i].YAML.Equal(g.YAML) {
 			return true
 		}
 		growth, parsed = growth+groups[i].jsonBytes(), groups[i].Bytes

@@ -21,7 +21,7 @@ func (s *state) proposeKeeping(t *testing.T, changes ...Change) {
 
 func revisionTexts(s *state) (texts []string) {
 	for _, g := range (&Catalog{state: s}).RuleRevisions("a") {
-		texts = append(texts, string(g.YAML))
+		texts = append(texts, string(g.YAML.Bytes()))
 	}
 	return texts
 }
@@ -74,7 +74,7 @@ func TestSupersededRevisionsStayWithinTheRoomAndCostNoChange(t *testing.T) {
 		s.proposeKeeping(t, put("n", "g", strings.Repeat("x", 50_000+i), 1))
 		require.LessOrEqual(t, s.roomUsed, s.room()/2)
 	}
-	require.Len(t, s.Superseded["a"][0].YAML, 50_000)
+	require.Len(t, s.Superseded["a"][0].YAML.Bytes(), 50_000)
 	s.proposeKeeping(t, put("n", "h", strings.Repeat("x", 300_000), 1))
 	require.LessOrEqual(t, s.roomUsed, s.room()/2)
 }
@@ -139,7 +139,7 @@ func TestASkipReachesDeletedGroupsAndOutlastsEdits(t *testing.T) {
 	s.proposeKeeping(t, put("n", "h", "new", 1))
 	c, skips := &Catalog{state: s}, map[string]int64{}
 	for _, g := range c.RuleRevisions("a") {
-		skips[string(g.YAML)] = g.SkippedUntil
+		skips[string(g.YAML.Bytes())] = g.SkippedUntil
 		require.Contains(t, c.RuleRevisionsAt(g.Owner), g)
 	}
 	require.Equal(t, map[string]int64{"deleted": 9, "old": 9, "new": 9, "other": 0}, skips)

@@ -37,7 +37,7 @@ func (s *state) room() int {
 func nameBytes(name string) int { return 6 * len(name) }
 
 func (g *RuleGroup) jsonBytes() int {
-	return recordBytes + len(g.Tenant) + nameBytes(g.Namespace) + nameBytes(g.Name) + (len(g.YAML)+len(g.Flow))*4/3
+	return recordBytes + len(g.Tenant) + nameBytes(g.Namespace) + nameBytes(g.Name) + (g.YAML.storedSize()+g.Flow.storedSize())*4/3
 }
 
 func (p *Pager) jsonBytes() int {

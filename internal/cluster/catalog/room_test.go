@@ -28,7 +28,7 @@ func roomyState(t *testing.T, version release.Version, memory int64) *state {
 }
 
 func textGroup(tenant, name string, text []byte) Change {
-	return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: name, YAML: text}}
+	return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: name, YAML: TextOf(text)}}
 }
 
 func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing.T) {

@@ -92,7 +92,7 @@ func (s *Service) owingRule(ctx context.Context, id string, d shard.Deletion, un
 		if max(status.Next, status.Source.CreatedAt) > until {
 			continue
 		}
-		g, err := rules.Parse(status.Source.YAML)
+		g, err := rules.Parse(status.Source.YAML.Bytes())
 		if err != nil {
 			continue
 		}

@@ -156,7 +156,7 @@ func (cfg Config) neededFrom(ctx context.Context, id string, selector []*labels.
 	overlaps := func(other []*labels.Matcher) bool { return mayOverlap(selector, other) }
 	var readers []*catalog.RuleGroup
 	for _, source := range cfg.Catalog.RuleRevisions(id) {
-		reads, unknown, err := rules.ReadsOf(source.Flow, source.YAML)
+		reads, unknown, err := rules.ReadsOf(source.Flow.Bytes(), source.YAML.Bytes())
 		if err == nil && !unknown && !slices.ContainsFunc(reads, overlaps) {
 			continue
 		}
@@ -170,7 +170,7 @@ func (cfg Config) neededFrom(ctx context.Context, id string, selector []*labels.
 		return 0, nil
 	}
 	for _, status := range statuses {
-		g, err := rules.Parse(status.Source.YAML)
+		g, err := rules.Parse(status.Source.YAML.Bytes())
 		if err != nil || !status.Confirmed {
 			return 0, err
 		}

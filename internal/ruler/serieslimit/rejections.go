@@ -82,7 +82,7 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 	}
 	var flows []rules.Flow
 	for _, source := range g.Catalog.RuleGroups(t.ID) {
-		flow, err := rules.FlowOf(source.Flow, source.YAML)
+		flow, err := rules.FlowOf(source.Flow.Bytes(), source.YAML.Bytes())
 		if err != nil {
 			// A group that cannot be parsed does not say what it records.
 			return tenant.Rejection{Causes: r.Causes, From: r.From, Until: r.Until}

@@ -17,7 +17,7 @@ func catalogWith(groups int) catalog.Snapshot {
 	for i := range groups {
 		tenant := fmt.Sprintf("team-%d", i%100)
 		s.RuleGroups[tenant] = append(s.RuleGroups[tenant], &catalog.RuleGroup{
-			Tenant: tenant, Name: fmt.Sprintf("%q", fmt.Sprint(i)), YAML: []byte(strings.Repeat("- alert: A\n", 350)), Created: uint64(i),
+			Tenant: tenant, Name: fmt.Sprintf("%q", fmt.Sprint(i)), YAML: catalog.TextOf([]byte(strings.Repeat("- alert: A\n", 350))), Created: uint64(i),
 		})
 	}
 	return s

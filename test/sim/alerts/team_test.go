@@ -125,7 +125,7 @@ func (t *team) newGroup(text string) *group {
 	w.amend(func(v *view) {
 		v.rules++
 		v.groups = append(v.groups, &catalog.RuleGroup{
-			Tenant: t.id, YAML: []byte(text), Owner: g.owner, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
+			Tenant: t.id, YAML: catalog.TextOf([]byte(text)), Owner: g.owner, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
 		})
 	})
 	t.groups = append(t.groups, g)
