@@ -161,6 +161,7 @@
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Comparing rules with Prometheus's rule manager](rules-against-prometheus.md)
+- [Must every node hold all rules?](rules-on-the-shelf.md)
 - [Rules owe the lost time](rules-owe-the-lost-time.md)
 - [Whose fault is a rule's error?](rules-short-of-room.md)
 - [What do real rules cost?](rules-that-keep-their-windows.md)
