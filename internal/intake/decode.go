@@ -27,7 +27,7 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 		err := in.build(plain, j, r)
 		if err == nil {
 			in.findRenamed(plain, j, r)
-			r.findStamping(plain, j)
+			r.findAddedTags(plain, j)
 		}
 		return err
 	})

@@ -52,7 +52,7 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 	}
 	restamps := changes || (stamped && (known.NeedsRenewal(in.now().UnixMilli()) || in.mustSetApart(known)))
 	if restamps {
-		if err := in.restamp(ctx, r, a.Host, stamps); err != nil {
+		if err := in.restamp(ctx, r, a.Host, stamps, 0); err != nil {
 			return unstoredTags(err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,7 +22,8 @@ import (
 // The labels of a stamped host's series go by the catalog and by each point's time. Invariants:
 //   - A point has the same labels at each attempt. So a change applies only after the host's newest stored point, and a node
 //     that cannot reach the catalog first looks whether the host has announced other tags.
-//   - A series that a change has renamed ends at its successor's point, whichever of the two is stored first.
+//   - A series has the same labels whether or not its Agent adds the host's tags, once the Agent has been seen to.
+//   - A series that has been renamed ends where its successor begins, in whatever order they are stored. See restamped.go.
 
 // StoredTimes is query.Engine.StoredTimes.
 type StoredTimes func(ctx context.Context, tenant string, matchers []*labels.Matcher, minT, maxT int64) ([]model.Series, error)
@@ -38,115 +38,54 @@ const (
 type stamping struct {
 	// unconfirmed says that this node may have missed a change of them.
 	unconfirmed bool
-	// retagged are the stale markers of the series that a change has replaced by the request's own.
-	retagged []model.Series
-	// replaces has those again, by the labels of their successors.
-	replaces map[string][]model.Series
-	// overtaken has, in the same way, markers for the request's own series. Their times are yet to be found.
-	overtaken map[string][]model.Series
-	// flush is the decompressed body, if its Agent may be adding the host's tags.
-	flush []byte
+	// sent has the labels, without any stamps, of the series of a host whose Agent may be adding its tags.
+	sent []model.Labels
+	// adding is that host if the Agent does, and added are its stamps. isLearned says that the catalog has just taken those.
+	adding    string
+	added     []string
+	isLearned bool
 }
 
-func (r *request) findStamping(plain []byte, j *job) {
-	if j.builder.Retagged {
-		r.findRetagged(plain, j.kept.rules)
-	}
-	host := j.builder.MayAddTags
-	if host == "" || r.unconfirmed || r.Backfill {
+// findAddedTags sets r.sent.
+func (r *request) findAddedTags(plain []byte, j *job) {
+	host, b := j.builder.MayAddTags, &j.builder
+	if host == "" || r.Backfill {
 		return
+	}
+	stamps := r.tenant.Learned[tenant.LearnedKey(host)]
+	if len(stamps.Tags)+len(stamps.Former) > 0 {
+		rules := j.kept.rules
+		rules.Learned, rules.Filter, rules.Reserve = nil, nil, nil
+		b = new(decode.Builder)
+		defer b.Close()
+		if b.Decode(r.Decoder, plain, rules) != nil {
+			return
+		}
 	}
 	// An Agent in a container gives some tags to its own series alone.
 	allHave := func(key string) bool {
-		return !slices.ContainsFunc(j.builder.Series, func(s model.Series) bool { return isOf(host, &s) && len(s.Labels.Get(key)) == 0 })
+		return !slices.ContainsFunc(b.Series, func(s model.Series) bool { return isOf(host, &s) && len(s.Labels.Get(key)) == 0 })
 	}
-	if slices.ContainsFunc(r.tenant.TagKeys.OfHosts, allHave) {
-		r.flush = bytes.Clone(plain)
+	if r.sent = nil; len(stamps.Tags) > 0 || slices.ContainsFunc(r.tenant.TagKeys.OfHosts, allHave) {
+		for i := range b.Series {
+			if isOf(host, &b.Series[i]) {
+				r.sent = append(r.sent, slices.Clone(b.Series[i].Labels))
+			}
+		}
 	}
 }
 
 func isOf(host string, s *model.Series) bool { return string(s.Labels.Get(model.HostLabel)) == host }
 
-// findRetagged sets r.retagged. Unlike a setting, a host's tags go by each point's own time.
-func (r *request) findRetagged(plain []byte, rules decode.Rules) {
-	partBytes := rules.PartBytes
-	rules.Filter, rules.Reserve, rules.PartBytes, rules.PartSize = nil, nil, 0, 0
-	var b decode.Builder
-	defer b.Close()
-	if b.Decode(decode.EndingsOf(r.Decoder, partBytes), plain, rules) != nil {
-		return
-	}
-	r.retagged, r.replaces, r.overtaken = nil, map[string][]model.Series{}, map[string][]model.Series{}
-	goesOn := map[string]bool{}
-	for _, s := range b.Series {
-		if s.Points[0].V == decode.Unrenamed {
-			goesOn[string(s.Labels)] = true
-		}
-	}
-	var successor string
-	var overtakes bool
-	for _, s := range b.Series {
-		switch v := s.Points[0].V; {
-		case !math.IsNaN(v):
-			successor, overtakes = string(s.Labels), v == decode.Overtaker
-		case goesOn[string(s.Labels)]:
-		case overtakes:
-			r.overtaken[successor] = append(r.overtaken[successor], s)
-		default:
-			r.retagged, r.replaces[successor] = append(r.retagged, s), append(r.replaces[successor], s)
-		}
-	}
-}
-
-// spareRetagged lets the former series go on whose successors a limit has kept out.
-func (r *request) spareRetagged(job *write) {
-	if len(r.retagged) == 0 {
-		return
-	}
-	spared := map[string]bool{}
-	for i, state := range job.states {
-		if state == omitted {
-			for _, former := range r.replaces[string(job.sorted[i].Labels)] {
-				spared[string(former.Labels)] = true
-			}
-		}
-	}
-	r.retagged = slices.DeleteFunc(r.retagged, func(s model.Series) bool { return spared[string(s.Labels)] })
-}
-
-// endOvertaken must follow the storing of a request's points. Of two requests that pass each other, one then finds the other's.
-func (in *Intake) endOvertaken(ctx context.Context, r *request) error {
-	if len(r.overtaken) == 0 {
-		return nil
-	}
-	hosts, from, until := map[string]bool{}, int64(math.MaxInt64), int64(math.MinInt64)
-	for _, markers := range r.overtaken {
-		for _, m := range markers {
-			hosts[string(m.Labels.Get(model.HostLabel))] = true
-			from, until = min(from, m.Points[0].T), max(until, m.Points[0].T+tenant.RenamingLasts.Milliseconds())
-		}
-	}
-	found, err := in.readStored(ctx, r, from, until, matchAny(model.HostLabel, slices.Collect(maps.Keys(hosts))))
-	if err != nil {
-		return err
-	}
-	var endings []model.Series
-	for _, successor := range found {
-		for _, m := range r.overtaken[string(successor.Labels)] {
-			if i := slices.IndexFunc(successor.Points, func(p model.Point) bool { return p.T > m.Points[0].T }); i >= 0 {
-				endings = append(endings, endingOf(&model.Series{Labels: m.Labels, Points: successor.Points[i : i+1]}))
-			}
-		}
-	}
-	return in.endRenamed(ctx, r, endings)
-}
-
 // settleStamps comes between the decoding of a request and its storing.
 func (in *Intake) settleStamps(ctx context.Context, j *job, r *request) error {
-	if r.flush != nil {
-		in.followAgent(ctx, j, r)
+	if in.version().WritesV10() {
+		return nil
 	}
-	if r.unconfirmed && !in.version().WritesV10() {
+	if err := in.followAgent(ctx, j, r); err != nil {
+		return err
+	}
+	if r.unconfirmed {
 		return in.checkStamps(ctx, j, r)
 	}
 	return nil
@@ -174,43 +113,48 @@ func (in *Intake) checkStamps(ctx context.Context, j *job, r *request) error {
 }
 
 // followAgent stamps a host whose Agent adds the tags to every series, as it does until its expected_tags_duration ends.
-// Those series then keep their labels. A failure costs no point, and the Agent's next flush tries again.
-func (in *Intake) followAgent(ctx context.Context, j *job, r *request) {
-	host, rules, flush := j.builder.MayAddTags, j.kept.rules, r.flush
-	r.flush = nil
-	announced, _ := in.lastAnnounced(ctx, r, []string{host})
-	tags := decode.AnnouncedTags(announced[host], &rules)
-	lacksATag := func(s model.Series) bool { return isOf(host, &s) && !hasAll(s.Labels, announced[host]) }
-	if len(tags) == 0 || slices.ContainsFunc(j.builder.Series, lacksATag) {
-		return
+// Those series then keep their labels.
+func (in *Intake) followAgent(ctx context.Context, j *job, r *request) error {
+	if len(r.sent) == 0 {
+		return nil
 	}
-	if err := in.restamp(ctx, r, host, tags); errors.Is(err, tenant.ErrLearnedFull) {
+	host, rules := j.builder.MayAddTags, &j.kept.rules
+	tags := r.tenant.Learned[tenant.LearnedKey(host)].Tags
+	if len(tags) == 0 {
+		announced, err := in.lastAnnounced(ctx, r, []string{host})
+		if err != nil {
+			return err
+		}
+		tags = decode.AnnouncedTags(announced[host], rules)
+	}
+	info := decode.AnnouncementOf(host, tags, rules).Info
+	if len(tags) == 0 || slices.ContainsFunc(r.sent, func(sent model.Labels) bool { return !hasAll(sent, info) }) {
+		return nil
+	}
+	r.adding, r.added = host, append(slices.Clip(tags), tenant.AddedByAgent)
+	if r.unconfirmed { // A later flush stamps the host.
+		return nil
+	}
+	err := in.restamp(ctx, r, host, r.added, j.builder.Newest)
+	if r.isLearned = err == nil; errors.Is(err, tenant.ErrLearnedFull) {
 		r.warning = fmt.Sprintf("sums will count the series of host %.200q twice when its Agent's expected_tags_duration ends: %v", host, err)
+		return nil
 	}
-	// The Agent has renamed the series already, so their former selves end with this flush.
-	key := tenant.LearnedKey(host)
-	stamped := r.tenant.Learned[key].Announce(tags, j.builder.Oldest-tenant.TagsApplyFrom(0))
-	rules.Learned = tenant.LearnedLabels{key: stamped}
-	r.findRetagged(flush, rules)
+	return unstoredTags(err)
 }
 
 // hasAll reports whether a series has each value of each tag of an announcement.
 func hasAll(series, info model.Labels) bool {
 	for name, values := range info.All() {
-		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag {
-			own := strings.Split(string(series.Get(key)), ",")
-			for value := range strings.SplitSeq(string(values), ",") {
-				if !slices.Contains(own, value) {
-					return false
-				}
-			}
+		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && !decode.HasValues(series.Get(key), values) {
+			return false
 		}
 	}
 	return true
 }
 
-// restamp changes or renews a host's stamps.
-func (in *Intake) restamp(ctx context.Context, r *request, host string, stamps []string) error {
+// restamp changes or renews a host's stamps. A change applies after its stored points, and after some that are yet to be.
+func (in *Intake) restamp(ctx context.Context, r *request, host string, stamps []string, unstored int64) error {
 	t, key := r.tenant, tenant.LearnedKey(host)
 	// The host's clock may be fast.
 	newest := in.now().UnixMilli()
@@ -224,7 +168,7 @@ func (in *Intake) restamp(ctx context.Context, r *request, host string, stamps [
 		}
 	}
 	return in.learner.learn(ctx, t, func(ctx context.Context) error {
-		at := max(newest, in.now().UnixMilli())
+		at := max(newest, unstored, in.now().UnixMilli())
 		l := tenant.Learned{Tags: stamps, UsedAt: at}
 		if in.mustSetApart(l) {
 			l.ApartFrom = tenant.TagsApplyFrom(at)

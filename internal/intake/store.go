@@ -60,6 +60,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		default:
 			return Written{}, err
 		}
+		if err := in.endRestamped(ctx, &j.builder, r); err != nil {
+			return Written{}, err
+		}
 		if !j.builder.HasMoreParts() {
 			break
 		}
@@ -78,19 +81,13 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		return all, storedInPart(noMemory)
 	}
 	if limited != nil {
-		if err := in.endRenamed(ctx, r, r.retagged); err != nil {
-			return Written{}, err
-		}
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
 	}
 	if uncompared != nil {
 		return Written{}, uncompared
 	}
-	if err := in.endRenamed(ctx, r, append(r.endings, r.retagged...)); err != nil {
-		return Written{}, err
-	}
-	if err := in.endOvertaken(ctx, r); err != nil {
+	if err := in.endRenamed(ctx, r, r.endings); err != nil {
 		return Written{}, err
 	}
 	all.Dropped = j.builder.Dropped
@@ -175,7 +172,6 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		}
 		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && limitsSeries(refusal) {
 			j.overLimit = j.overLimit.With(j.omitted()...)
-			r.spareRetagged(&j.write)
 		}
 		if !errors.Is(err, errStale) {
 			return err

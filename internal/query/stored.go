@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -13,7 +14,7 @@ import (
 )
 
 // StoredTimes is for the cluster's own small reads. It returns the series that have points in a range, under their stored
-// labels, and only the times of those points. It leaves out stale markers, and fails if the answer could be short.
+// labels, and only the times of those points, and which are stale markers. It fails if the answer could be short.
 func (e *Engine) StoredTimes(ctx context.Context, tenant string, matchers []*labels.Matcher, minT, maxT int64) (found []model.Series, _ error) {
 	gather := func(ctx context.Context, selected [][]storage.Series, grow func(int64) error) error {
 		const bytesPerPoint = 32
@@ -23,9 +24,11 @@ func (e *Engine) StoredTimes(ctx context.Context, tenant string, matchers []*lab
 			var points []model.Point
 			it = s.Iterator(it)
 			for kind := it.Seek(minT); kind != chunkenc.ValNone && it.AtT() <= maxT; kind = it.Next() {
-				if kind != chunkenc.ValFloat || !isStaleAt(it) {
-					points = append(points, model.Point{T: it.AtT()})
+				p := model.Point{T: it.AtT()}
+				if kind == chunkenc.ValFloat && isStaleAt(it) {
+					p.V = math.Float64frombits(value.StaleNaN)
 				}
+				points = append(points, p)
 			}
 			if len(points) > 0 {
 				found = append(found, model.Series{Labels: model.FromPrometheus(s.Labels()), Points: points})

@@ -28,6 +28,15 @@ type Learned struct {
 	ApartFrom int64 `json:"apart_from,omitempty"`
 }
 
+// AddedByAgent is among the tags of a host whose Agent adds them to its series at times. It becomes no label.
+const AddedByAgent = "__added_by_agent__"
+
+// IsAdded reports whether a period's tags end with AddedByAgent.
+func (l Learned) IsAdded(period int) bool {
+	tags := l.TagsOf(period)
+	return len(tags) > 0 && tags[len(tags)-1] == AddedByAgent
+}
+
 // FormerTags are for the points before Until.
 type FormerTags struct {
 	Tags  []string `json:"tags,omitempty"`

@@ -43,6 +43,6 @@ That renames none of the request's series, and they keep their labels when the A
 The other direction doubled too: an Agent that is given the setting, or other tags, renames its series itself. So for ten minutes after a change, a series that has sent all its host's tags also ends its former self without them. Release 0.4.0 doubled those at a change of tags.
 
 We thought of doing without the sign, for a host that has no series without the tags. A real Agent always sends the sign, so that would only add a guess. No real Agent was run.
-A tenant with `datadog_host_tags=false` stamps no host, as before. One whose catalog has no room for the host tells the sender. [V301](v301-a-series-own-value-beside-the-agents.md) is what is left.
+A tenant with `datadog_host_tags=false` stamps no host, as before. One whose catalog has no room for the host tells the sender. The endings [have since been replaced](../ending-by-what-is-stored.md).
 
 `TestATagIsTheSameLabelWhetherASeriesOrItsHostHasIt` now plays five runs of an Agent on three nodes, and [sends the sign](../changed-tests/stamps-that-merge-nothing.md).

@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // agentFlush is flush as an Agent sends it, with its own series. Each series has the tags that the Agent adds, and queue has some more.
@@ -72,9 +70,6 @@ func TestAHostIsNotStampedForTagsThatOnlySomeOfItsSeriesHave(t *testing.T) {
 
 func TestTheEndOfAnAgentsTagsRenamesNoSeriesThatHasAnotherValueForOne(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "V301", "both series count") {
-		return
-	}
 	d := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}
 	d.announce("a", "env:prod")
 	now := time.Now().Unix()
@@ -158,9 +153,6 @@ func TestANodeWithoutTheCatalogRefusesOnlyTheHostsWhoseStampsHaveChanged(t *test
 // An Agent cuts a large flush into several requests, of which only one has datadog.agent.running.
 func TestARequestBeforeTheAgentsOwnSeriesDoublesNoSumAtAChangeOfTags(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "V953", "both series count") {
-		return
-	}
 	d := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}
 	d.announce("a", "release:1")
 	d.agentFlush(time.Now().Unix(), []string{"release:1"})

@@ -80,8 +80,6 @@ type Rules struct {
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 
-	// endings is set by EndingsOf.
-	endings *Builder
 	// noShortcuts lets tests compare the shortcuts with the general code.
 	noShortcuts bool
 }
@@ -159,9 +157,7 @@ type findings struct {
 	RepeatedKeys []string
 	// Unnormalized, unless empty, warns of a name or a tag that Datadog would spell in another way.
 	Unnormalized string
-	// Retagged says that a point is close to a change of its host's tags. See EndingsOf.
-	Retagged bool
-	// MayAddTags, unless empty, is a host without stamps whose Agent has given its own series a key that hosts announce.
+	// MayAddTags, unless empty, is a host whose AgentsSign may have the host's tags, and that is not yet stamped for that.
 	MayAddTags string
 
 	skippedExemplars int

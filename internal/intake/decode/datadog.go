@@ -110,8 +110,11 @@ func (s *datadogSeries) open(delta bool) {
 	if delta {
 		s.b.Label(temporalityLabel, deltaTemporality)
 	}
+	isUnited := s.ofHost.IsAdded(s.period)
 	for _, tag := range s.tags {
-		s.b.Label(tag.name, tag.value)
+		if !isUnited || !slices.ContainsFunc(s.hostTags, func(p pair) bool { return bytes.Equal(p.name, tag.name) }) {
+			s.b.Label(tag.name, tag.value)
+		}
 	}
 	for _, tag := range s.hostTags {
 		s.b.Label(tag.name, tag.value)
@@ -147,7 +150,6 @@ func (s *datadogSeries) point(seconds, v float64) {
 	}
 	if s.b.err == nil {
 		s.tagAsOf(t)
-		s.noteFormer(t, true)
 		s.open(true)
 		s.b.Point(t, v)
 		s.b.endDelta(s.setApart(t, origin))
@@ -165,8 +167,6 @@ func (s *datadogSeries) gaugePoint(t int64, v float64) {
 		s.setVariant(model.TypeGauge)
 		s.open(false)
 	}
-	s.noteFormer(t, false)
-	s.noteSuccessors(t)
 	s.b.Point(t, v)
 }
 

@@ -105,16 +105,23 @@ func AnnouncedTags(info model.Labels, rules *Rules) (tags []string) {
 	return tags
 }
 
-// noteAgentsTags looks at the series that an Agent sends about itself with each flush. It has the host's tags while the
+// AgentsSign is the metric that an Agent sends about itself with each flush.
+const AgentsSign = "datadog.agent.running"
+
+// noteAgentsTags looks at the AgentsSign. It has the host's tags while the
 // Agent's expected_tags_duration lasts, and otherwise little but the Agent's version.
 func (s *datadogSeries) noteAgentsTags() {
-	if string(s.metric) != "datadog.agent.running" || len(s.ofHost.Tags) > 0 || !s.b.rules.HostTags {
+	if string(s.metric) != AgentsSign || s.ofHost.IsAdded(s.period) || !s.b.rules.HostTags {
 		return
 	}
 	isAnnounced := func(p pair) bool {
 		return s.b.rules.TagKeys.IsOfHosts(string(p.name)) && (string(p.name) != "version" || slices.Contains(p.value, ','))
 	}
-	if i := s.find(hostLabel); i >= 0 && slices.ContainsFunc(s.tags, isAnnounced) {
+	mayAdd := slices.ContainsFunc(s.tags, isAnnounced)
+	if stamps := s.ofHost.of(s.period, &s.b.rules); len(stamps) > 0 {
+		mayAdd = !slices.ContainsFunc(stamps, func(stamp pair) bool { return !s.hasSent(stamp) })
+	}
+	if i := s.find(hostLabel); i >= 0 && mayAdd {
 		s.b.MayAddTags = string(s.tags[i].value)
 	}
 }

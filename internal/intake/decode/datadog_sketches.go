@@ -97,7 +97,6 @@ func (s *datadogSketches) readSketch(message []byte) error {
 		return cmp.Or(f.err, s.b.err)
 	}
 	s.fill(&h)
-	s.noteFormer(t, true)
 	s.b.Histogram(t, &h)
 	s.b.endDelta(s.setApart(t, origin))
 	return cmp.Or(f.err, s.b.err)

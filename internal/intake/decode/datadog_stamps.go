@@ -2,10 +2,8 @@ package decode
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model/tally"
@@ -57,16 +55,47 @@ func (s *datadogSeries) find(name []byte) int {
 	return slices.IndexFunc(s.tags, func(p pair) bool { return bytes.Equal(p.name, name) })
 }
 
-// appendHostTags fills an empty list with those whose keys the series lacks, as far as it has room. They must not cost
-// it its points.
+// appendHostTags fills an empty list with the labels that the series gets from its host, as far as it has room. They must
+// not cost it its points. Where the series has a key itself its own value stays, unless the host's Agent adds the tags at
+// times. The label then has the values of both, whether or not the Agent has just added the host's.
 func (s *datadogSeries) appendHostTags(to []pair, period int) []pair {
 	const nameAndTemporality = 2
+	room := s.b.mostLabels() - len(s.tags) - nameAndTemporality
 	for _, p := range s.ofHost.of(period, &s.b.rules) {
-		if len(s.tags)+len(to)+nameAndTemporality < s.b.mostLabels() && s.find(p.name) < 0 {
-			to = append(to, p)
+		switch i := s.find(p.name); {
+		case i < 0 && room > 0:
+			to, room = append(to, p), room-1
+		case i >= 0 && s.ofHost.IsAdded(period) && !HasValues(s.tags[i].value, p.value):
+			both := pair{p.name, uniteValues(s.tags[i].value, p.value)}
+			if most := s.b.rules.MaxLabelBytes; most <= 0 || len(both.value) <= most {
+				to = append(to, both)
+				s.b.noteRepeated(to[len(to)-1:])
+			}
 		}
 	}
 	return to
+}
+
+var comma = []byte{','}
+
+// HasValues reports whether a label's values, with commas between them, include all of another's.
+func HasValues(all, some []byte) bool {
+	if bytes.Equal(all, some) {
+		return true
+	}
+	values := bytes.Split(all, comma)
+	for value := range bytes.SplitSeq(some, comma) {
+		if !slices.ContainsFunc(values, func(v []byte) bool { return bytes.Equal(v, value) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func uniteValues(a, b []byte) []byte {
+	values := slices.Concat(bytes.Split(a, comma), bytes.Split(b, comma))
+	slices.SortFunc(values, bytes.Compare)
+	return bytes.Join(slices.CompactFunc(values, bytes.Equal), comma)
 }
 
 // tagAsOf gives the series the tags that its host had at a point's time. No series may be open.
@@ -76,81 +105,10 @@ func (s *datadogSeries) tagAsOf(t int64) {
 	}
 }
 
-// noteFormer must follow tagAsOf. It finds the series that would count beside a point under its host's earlier tags.
-func (s *datadogSeries) noteFormer(t int64, delta bool) {
-	for period, former := range s.ofHost.Former[:s.period] {
-		if t-former.Until >= tenant.RenamingLasts.Milliseconds() {
-			continue
-		}
-		s.b.Retagged = true
-		if s.b.rules.endings == nil {
-			return
-		}
-		if s.b.rules.endings.Size() >= 2*s.b.rules.PartBytes || slices.Equal(former.Tags, s.ofHost.TagsOf(s.period)) {
-			continue
-		}
-		current := s.asOf(s.period, s.tags)
-		end := func(ended *datadogSeries) {
-			current.only(t, Successor, delta)
-			ended.only(t, math.Float64frombits(value.StaleNaN), delta)
-		}
-		if ended := s.asOf(period, s.tags); current.isNamedAs(ended) {
-			current.only(t, Unrenamed, delta)
-		} else {
-			end(ended)
-		}
-		// Its Agent may have begun to add the tags, or to add other ones.
-		if own := s.withoutStamps(); len(own) < len(s.tags) && !current.isNamedAs(s.asOf(period, own)) {
-			end(s.asOf(period, own))
-		}
-	}
-}
-
-// noteSuccessors is noteFormer for a gauge's point from just before a change. It may be the first of its series, and come
-// after the markers that were to end that.
-func (s *datadogSeries) noteSuccessors(t int64) {
-	for period := s.period; period < len(s.ofHost.Former); period++ {
-		until := s.ofHost.Former[period].Until
-		if until-t >= tenant.RenamingLasts.Milliseconds() {
-			return
-		}
-		s.b.Retagged = true
-		if s.b.rules.endings == nil || s.b.rules.endings.Size() >= 2*s.b.rules.PartBytes {
-			return
-		}
-		if current, next := s.asOf(s.period, s.tags), s.asOf(period+1, s.tags); !current.isNamedAs(next) {
-			next.only(until-1, Overtaker, false)
-			current.only(until-1, math.Float64frombits(value.StaleNaN), false)
-		} else if !slices.Equal(s.ofHost.TagsOf(s.period), s.ofHost.TagsOf(period+1)) {
-			current.only(t, Unrenamed, false)
-		}
-	}
-}
-
-// asOf returns the series of the endings that has some tags, and its host's of a period.
-func (s *datadogSeries) asOf(period int, tags []pair) *datadogSeries {
-	other := *s
-	other.tags = tags
-	return &datadogSeries{b: s.b.rules.endings, metric: s.metric, tags: tags, hostTags: other.appendHostTags(nil, period)}
-}
-
-func (s *datadogSeries) isNamedAs(other *datadogSeries) bool {
-	sorted := func(s *datadogSeries) []pair {
-		return slices.SortedFunc(slices.Values(slices.Concat(s.tags, s.hostTags)), compareTags)
-	}
-	return slices.EqualFunc(sorted(s), sorted(other), isSameTag)
-}
-
-// withoutStamps returns the series' own tags, less its host's if it has sent all of those.
-func (s *datadogSeries) withoutStamps() []pair {
-	stamps := s.ofHost.of(s.period, &s.b.rules)
-	rest := slices.DeleteFunc(slices.Clone(s.tags), func(p pair) bool {
-		return slices.ContainsFunc(stamps, func(stamp pair) bool { return isSameTag(p, stamp) })
-	})
-	if len(rest)+len(stamps) != len(s.tags) {
-		return s.tags
-	}
-	return rest
+// hasSent reports whether the series has come with all the values of one of its host's tags.
+func (s *datadogSeries) hasSent(stamp pair) bool {
+	i := s.find(stamp.name)
+	return i >= 0 && HasValues(s.tags[i].value, stamp.value)
 }
 
 // inheritedStamps hashes the keys that the series has from its host. That is all that its labels do not show.
@@ -168,7 +126,7 @@ func (s *datadogSeries) repeatedStamps() (hash uint64) {
 		return 0
 	}
 	for _, stamp := range stamps {
-		if i := s.find(stamp.name); i >= 0 && isSameTag(s.tags[i], stamp) {
+		if slices.ContainsFunc(s.tags, func(p pair) bool { return isSameTag(p, stamp) }) || (s.ofHost.IsAdded(s.period) && s.hasSent(stamp)) {
 			hash += xxh3.Hash(stamp.name)
 		}
 	}
@@ -184,34 +142,4 @@ func (s *datadogSeries) setApart(t int64, origin tally.Origin) tally.Origin {
 		}
 	}
 	return origin
-}
-
-// only adds the series with one point.
-func (s *datadogSeries) only(t int64, v float64, delta bool) {
-	s.open(delta)
-	s.b.Point(t, v)
-	s.b.End()
-}
-
-// These are the values that EndingsOf gives besides stale markers.
-const (
-	// Successor is that of the series which replaces the next marker's.
-	Successor = iota
-	// Unrenamed is that of a series whose own tags hide the change. It goes on, even if another had its labels.
-	Unrenamed
-	// Overtaker is that of a series which replaces the next marker's from its own first point after this time, if it has one.
-	Overtaker
-)
-
-// EndingsOf returns the Decoder of a stale marker for each point that a change of its host's tags has put into another
-// series. The marker is in the former series, at the point's time. Before each comes its Successor or its Overtaker.
-// It gives about partBytes of markers at most.
-func EndingsOf(decode Decoder, partBytes int) Decoder {
-	return func(body []byte, endings *Builder) error {
-		var points Builder
-		rules := endings.rules
-		rules.endings, rules.PartBytes, rules.PartSize = endings, partBytes, partBytes
-		points.Reset(rules)
-		return decode(body, &points)
-	}
 }
