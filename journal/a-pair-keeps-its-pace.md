@@ -70,4 +70,4 @@ We ruled these out by reasoning, and have no numbers for them:
 | Put off all changes after a takeover | A later scrape is then shown for less than an interval, unless the delay never ends |
 | Owe a series that began late its lost interval | That makes its successor late, so it only moves the fault |
 
-**What is left** of T730 is that late start, and a metric with over 256 series in one target, whose siblings cost too much to fetch.
+**What is left** of T730 is that late start, and a metric with over 256 series in one target, whose siblings cost too much to fetch. [That has since been mended](siblings-by-their-times.md).

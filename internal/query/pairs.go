@@ -44,10 +44,11 @@ func (e *Engine) fetchWitnesses(
 	return results, r.coverage.Missing, err
 }
 
-// noteUnwitnessed marks an answer in which pairs may have chosen their halves without the witnesses in some partitions. A
+// noteUnwitnessed marks an answer in which pairs may have chosen their halves without their witnesses. A
 // rule goes on, since it would otherwise stop for a lost block that it does not select.
-func (r *read) noteUnwitnessed(partitions []model.Partition) {
-	for _, p := range partitions {
+func (r *read) noteUnwitnessed(u scan.Unwitnessed) {
+	r.coverage.MayOverlap = r.coverage.MayOverlap || u.TooMany
+	for _, p := range u.Partitions {
 		if !r.options.Background && !slices.Contains(r.coverage.Missing, p) {
 			r.markMissing(p)
 			r.coverage.Unreadable = append(r.coverage.Unreadable, p)

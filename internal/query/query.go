@@ -148,6 +148,8 @@ type Coverage struct {
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string
+	// MayOverlap says that a pair's series began or ended among too many to find out which replaced which.
+	MayOverlap bool
 }
 
 // A LaggingSeries is a series and its watermark.

@@ -143,7 +143,7 @@ func (r *read) splice(ctx context.Context, old *resultcache.Entry, g kernel.Grid
 // One that a recovery may have left short is not kept, since the next would read only its newest steps, and not learn of that.
 // A subquery can be estimated whatever the query's own step.
 func (r *read) keep(ctx context.Context, key resultcache.Key, g kernel.Grid, out plan.Output) error {
-	if !r.coverage.Complete || len(r.recoveries) > 0 || r.coverage.Downsampled || r.coverage.DisputedLabel != "" || r.changes.Until <= 0 {
+	if !r.coverage.Complete || len(r.recoveries) > 0 || r.coverage.Downsampled || r.coverage.DisputedLabel != "" || r.coverage.MayOverlap || r.changes.Until <= 0 {
 		r.cache.Put(key, nil)
 		return nil
 	}

@@ -120,6 +120,7 @@ func (c *Coverage) include(id string, other *Answer) {
 	c.Complete, c.Lost, c.Watermark = c.Complete && other.Complete, c.Lost || other.Lost, min(c.Watermark, other.Watermark)
 	c.Missing, c.Unreadable = union(c.Missing, other.Missing), union(c.Unreadable, other.Unreadable)
 	c.Recovered, c.RecoveredAt = union(c.Recovered, other.Recovered), max(c.RecoveredAt, other.RecoveredAt)
+	c.MayOverlap = c.MayOverlap || other.MayOverlap
 	c.ExpiredUntil, c.DisputedLabel = max(c.ExpiredUntil, other.ExpiredUntil), cmp.Or(c.DisputedLabel, other.DisputedLabel)
 	if c.ByTenant == nil {
 		c.ByTenant = map[string]TenantWarnings{}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,10 +25,12 @@ import (
 type Neighbours interface {
 	// Here returns the tenant's partitions that may be read on this node.
 	Here() []model.Partition
-	// Fetch returns witnesses for a series in some partition: a target's up from the partitions near it that are not Here, and
-	// any other metric from all. Its error is that of the read.
-	Fetch(model.Partition, WitnessSearch) ([]pair.Witness, error)
-	// NoteUnreadable has Fetch ask for the partitions here too, since this node has failed to read witnesses in them.
+	// FetchUp returns, for a series in some partition, its target's up from the partitions near it that are not Here. Its
+	// error is that of the read.
+	FetchUp(model.Partition, WitnessSearch) ([]pair.Witness, error)
+	// FetchSiblings reads all partitions. It returns nil if the metric has too many series, and the answer then says so.
+	FetchSiblings(WitnessSearch) (*pair.Siblings, error)
+	// NoteUnreadable has FetchUp ask for the partitions here too, since this node has failed to read witnesses in them.
 	NoteUnreadable()
 }
 
@@ -40,21 +43,19 @@ type WitnessSearch struct {
 }
 
 const (
-	// MostSiblings bounds the series that are fetched of one target's metric.
-	MostSiblings = 256
 	// Witnesses are read by the period, so that a step has the same ones in any graph.
 	witnessPeriod = 15 * 60_000
 	// These bound the memory that a Set takes for witnesses, which no query accounts for, to about 30 MiB.
 	mostWitnesses, mostCandidates, entriesKept, sightingsKept = 16, 50_000, 4096, 300_000
 )
 
-// A searchSoFar names the witnesses that a search has found on this node, and by fetching some metrics.
+// A searchSoFar names the witnesses that a search has found on this node, and perhaps by fetching up.
 type searchSoFar struct {
 	WitnessSearch
-	fetched [2]string
+	fetchedUp bool
 }
 
-// A testimony names some of a target's witnesses: for each period its start, the metrics fetched, their number, and their indexes.
+// A testimony names some of a target's witnesses: for each period what was fetched, its start, their number, and their indexes.
 type testimony struct {
 	pair.Target
 	witnesses string
@@ -68,15 +69,12 @@ type Witnesses struct {
 	neighbours Neighbours
 	found      *sightingCache[searchSoFar, []pair.Witness]
 	scrapes    *sightingCache[testimony, pair.Scrapes]
-	tooMany    *lru.Cache[WitnessSearch, bool]
 }
 
 // NewWitnesses returns the Witnesses for pairs that have been fetched.
 func NewWitnesses(n Neighbours) *Witnesses {
-	tooMany, _ := lru.New[WitnessSearch, bool](entriesKept) // The size is valid.
 	return &Witnesses{
 		neighbours: n,
-		tooMany:    tooMany,
 		found: newSightingCache[searchSoFar](func(found []pair.Witness) (sightings int) {
 			for _, w := range found {
 				sightings += len(w.Seen)
@@ -179,22 +177,16 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 		hearings, isAlone = append(hearings, h), isAlone && s.IsAlone(h.found)
 	}
 	// Without an instance, a series' own times may be anything, such as those of a rule.
-	isUnwitnessed := target.Instance == "" && !slices.ContainsFunc(hearings, func(h hearing) bool { return len(h.own) > 0 })
+	isUnwitnessed := target.Instance == "" && !slices.ContainsFunc(hearings, func(h hearing) bool { return h.knowsSiblings })
 	if failure != nil || isAlone || isUnwitnessed {
 		return failure
 	}
 	s.SetScrapes(w.scrapesFor(s, hearings))
 	for _, span := range s.TakeoversNear(changes) {
-		search := searchSoFar{WitnessSearch: WitnessSearch{target, span, s.metric()}}
-		siblings, ok := w.found.Get(search)
-		if !ok {
-			var err error
-			if siblings, err = w.fetch(ctx, s, search.WitnessSearch); err == nil {
-				w.found.keep(search, siblings)
-			}
-			failure = cmp.Or(failure, err)
+		siblings, err := w.siblings(WitnessSearch{target, span, s.metric()})
+		if failure = cmp.Or(failure, err); siblings != nil {
+			s.Hold(span, siblings)
 		}
-		s.Hold(span, siblings)
 	}
 	return failure
 }
@@ -214,6 +206,10 @@ type hearing struct {
 	searchSoFar
 	found []pair.Witness
 	own   []int
+	// lineage, unless it is 0, is the ID of the last of found, which is among the siblings of some metric.
+	lineage       int
+	metric        string
+	knowsSiblings bool
 }
 
 func (h hearing) hasUp() bool {
@@ -223,25 +219,18 @@ func (h hearing) hasUp() bool {
 // hear searches for a series' witnesses, no further than it must: on this node, then for up, and then for its siblings.
 func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (h hearing, _ error) {
 	h.WitnessSearch = search
-	isScraped := search.Instance != "" // Otherwise no up has its labels.
-	for step := range len(h.fetched) + 1 {
-		switch {
-		case step < 2 && !isScraped:
-			continue
-		case step == 1:
-			h.fetched[0] = pair.UpMetric
-		case step == 2 && search.Metric != "":
-			return h, nil
-		case step == 2:
-			h.fetched[1] = s.metric()
+	for _, fetchesUp := range []bool{false, true} {
+		if search.Instance == "" { // No up has its labels.
+			break
 		}
+		h.fetchedUp = fetchesUp
 		found, ok := w.found.Get(h.searchSoFar)
 		if !ok {
 			var err error
-			if step == 0 {
+			if !fetchesUp {
 				found, err = w.searchHere(ctx, search)
-			} else {
-				found, err = w.fetch(ctx, s, WitnessSearch{search.Target, search.Span, h.fetched[step-1]})
+			} else if w.neighbours != nil {
+				found, err = w.neighbours.FetchUp(s.Partition, WitnessSearch{search.Target, search.Span, pair.UpMetric})
 			}
 			if err != nil {
 				return h, err
@@ -250,35 +239,29 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 			w.found.keep(h.searchSoFar, found)
 		}
 		h.found, h.own = found, s.OwnWitnesses(found, s.Labels, search.MinT, search.MaxT)
-		if h.hasUp() || len(h.own) >= mostWitnesses {
-			break
+		// Those that replace each other may all begin with the series, and know nothing of the time before.
+		if h.hasUp() || (len(h.own) >= mostWitnesses && !slices.ContainsFunc(found, func(w pair.Witness) bool { return !w.Agrees(s.Labels) })) {
+			return h, nil
 		}
 	}
-	return h, nil
+	if search.Metric != "" {
+		return h, nil
+	}
+	siblings, err := w.siblings(WitnessSearch{search.Target, search.Span, s.metric()})
+	if h.knowsSiblings = siblings != nil; h.knowsSiblings {
+		if l := siblings.LineageOf(s.Pair, search.Span); l != nil {
+			h.own, h.found = append(h.own, len(h.found)), append(slices.Clip(h.found), l.Witness)
+			h.lineage, h.metric = l.ID, s.metric()
+		}
+	}
+	return h, err
 }
 
-func (w *Witnesses) fetch(ctx context.Context, s Subject, search WitnessSearch) ([]pair.Witness, error) {
-	if w.neighbours == nil || (search.Metric != pair.UpMetric && w.hasTooManyHere(ctx, search)) {
+func (w *Witnesses) siblings(search WitnessSearch) (*pair.Siblings, error) {
+	if w.neighbours == nil {
 		return nil, nil
 	}
-	return w.neighbours.Fetch(s.Partition, search)
-}
-
-// hasTooManyHere reports whether this node alone has over MostSiblings, so that no series need be put off for a fetch that would fail.
-func (w *Witnesses) hasTooManyHere(ctx context.Context, s WitnessSearch) bool {
-	isTooMany, ok := w.tooMany.Get(s)
-	if ok || w.set == nil {
-		return isTooMany
-	}
-	sel := w.selectionOf(s)
-	sel.Matchers = append(sel.Matchers, equalMatcher(model.MetricName, s.Metric))
-	set, err := w.set.store.Select(ctx, sel)
-	if isTooMany = errors.Is(err, ErrTooManySeries); err == nil {
-		isTooMany = set.Len() > MostSiblings
-		set.Close()
-	}
-	w.tooMany.Add(s, isTooMany)
-	return isTooMany
+	return w.neighbours.FetchSiblings(search)
 }
 
 // selectionOf selects all of a search's target on this node.
@@ -313,8 +296,8 @@ func (w *Witnesses) scrapesFor(s Subject, hearings []hearing) pair.Scrapes {
 	var name []byte
 	var seen [][]pair.Sighting
 	for _, h := range hearings {
-		name = codec.AppendString(codec.AppendString(name, h.fetched[0]), h.fetched[1])
-		name = codec.AppendVarints(name, h.MinT, int64(len(h.own)))
+		name = codec.AppendString(strconv.AppendBool(name, h.fetchedUp), h.metric)
+		name = codec.AppendVarints(name, int64(h.lineage), h.MinT, int64(len(h.own)))
 		for _, i := range h.own {
 			name, seen = codec.AppendCount(name, i), append(seen, h.found[i].Seen)
 		}

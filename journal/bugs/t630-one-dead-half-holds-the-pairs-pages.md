@@ -2,6 +2,8 @@
 
 Area: Late data
 
+Harm: Lost pages
+
 **This bug is open.**
 
 ## Known issue

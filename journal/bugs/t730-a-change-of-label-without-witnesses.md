@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`. Also, if one metric of a target has over 256 series, a change of label can show the old series beside the new for up to an interval. That takes a target whose `up` is not sent or cannot be read, or a label that changes in two scrapes running just as a half fails. So can a target that stamps its points at even times, if Prometheus tracks their staleness. Give such alerts a `for` of more than one interval.
+A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`.
 
 ## How it was first known
 
@@ -48,9 +48,11 @@ A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-witho
 
 The other ways to show both series are [mended by a series' siblings](../a-pair-keeps-its-pace.md#a-change-of-label), for a metric of up to 256 series in a target. The tests are `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries`, `TestAPairShowsEveryRoleAndOneAtATimeThoughItsPreferredHalfDies`, `TestAChangeOfLabelIsShownOnceWhateverTheTarget` and `TestAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer`. An `up` that is far or unreadable takes the path of one that is not sent, and has no test of its own.
 
+That bound, and the series with even stamps, [went with a digest of the siblings](../siblings-by-their-times.md). The double counts that are left are [W601](w601-a-pair-without-up-can-still-overlap.md), so this page has only the late start.
+
 ## The test
 
-`TestASeriesThatBeginsAtATakeoverIsShownForAsLongAsByOneServer` is marked as expected to fail. The metric of over 256 series has no test.
+`TestASeriesThatBeginsAtATakeoverIsShownForAsLongAsByOneServer` is marked as expected to fail.
 
 ## Whether it has a fix
 

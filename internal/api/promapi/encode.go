@@ -32,6 +32,9 @@ func expired(until int64) string {
 		", and the tenant's retention_days keeps no points that are older"
 }
 
+const mayOverlap = "overlap: a metric has too many series in one job and instance to follow them across the halves of a pair, " +
+	"so where a label changes, sums may be off for one scrape interval; ask for a shorter range, or send the targets' up"
+
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
 type encoder struct {
 	buf, packed []byte
@@ -61,6 +64,9 @@ func write(out *stream, r *response) {
 		}
 		if c.DisputedLabel != "" {
 			r.infos = append([]string{disputed(c.DisputedLabel)}, r.infos...)
+		}
+		if c.MayOverlap {
+			r.warnings = append(r.warnings, mayOverlap)
 		}
 		if c.ExpiredUntil != 0 {
 			r.warnings = append(r.warnings, expired(c.ExpiredUntil))

@@ -493,6 +493,8 @@ type ScanReply struct {
 	LateHalves []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
 	// The partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
 	Unwitnessed []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	// Some pairs needed more witnesses than may be fetched.
+	TooManyWitnesses bool `protobuf:"varint,112,opt,name=too_many_witnesses,json=tooManyWitnesses,proto3" json:"too_many_witnesses,omitempty"`
 	// The points that kept windows stood for, beside those that were read.
 	KeptPoints int64 `protobuf:"varint,130,opt,name=kept_points,json=keptPoints,proto3" json:"kept_points,omitempty"`
 	// For a request with tells_applied: pairs of a partition, and how far its replica had applied the log before it was read.
@@ -727,6 +729,13 @@ func (x *ScanReply) GetUnwitnessed() []uint32 {
 	return nil
 }
 
+func (x *ScanReply) GetTooManyWitnesses() bool {
+	if x != nil {
+		return x.TooManyWitnesses
+	}
+	return false
+}
+
 func (x *ScanReply) GetKeptPoints() int64 {
 	if x != nil {
 		return x.KeptPoints
@@ -857,7 +866,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsApplied\x12 \n" +
 	"\brevision\x18\x96\x01 \x01(\x04H\x01R\brevision\x88\x01\x01B\r\n" +
 	"\v_generationB\v\n" +
-	"\t_revision\"\x87\a\n" +
+	"\t_revision\"\xb5\a\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -890,7 +899,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\aoverdue\x18h \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vlate_halves\x18n \x03(\x06R\n" +
 	"lateHalves\x12 \n" +
-	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\x12 \n" +
+	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\x12,\n" +
+	"\x12too_many_witnesses\x18p \x01(\bR\x10tooManyWitnesses\x12 \n" +
 	"\vkept_points\x18\x82\x01 \x01(\x03R\n" +
 	"keptPoints\x12\x19\n" +
 	"\aapplied\x18\x83\x01 \x03(\x04R\aapplied\"8\n" +

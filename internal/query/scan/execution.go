@@ -54,7 +54,7 @@ type execution struct {
 	// neighbours are those of the current task. They are nil if the node does not know the tenant.
 	neighbours *neighbours
 	// unwitnessed is as in Work.
-	unwitnessed []model.Partition
+	unwitnessed Unwitnessed
 	// finished holds the results of the pipelines so far.
 	finished pipeline.Buffers
 }

@@ -34,8 +34,9 @@ type neighbours struct {
 	// unreadable says that those must be asked for as if they were elsewhere.
 	unreadable atomic.Bool
 
-	// fetched changes only between two passes over the series. It has what was fetched of each search's family.
-	fetched map[shard.WitnessSearch][]pair.Witness
+	// These change only between two passes over the series. They have what was fetched for each search.
+	ups      map[shard.WitnessSearch][]pair.Witness
+	siblings map[shard.WitnessSearch]*pair.Siblings
 
 	mu sync.Mutex
 	// These are what the series that are put off need. near has the partitions to ask for each partition of theirs.
@@ -62,9 +63,28 @@ func (n *neighbours) Here() []model.Partition {
 // NoteUnreadable implements shard.Neighbours.
 func (n *neighbours) NoteUnreadable() { n.unreadable.Store(true) }
 
-// Fetch implements shard.Neighbours.
-func (n *neighbours) Fetch(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
-	if all, ok := n.fetched[search]; ok {
+// FetchSiblings implements shard.Neighbours.
+func (n *neighbours) FetchSiblings(search shard.WitnessSearch) (*pair.Siblings, error) {
+	if siblings, ok := n.siblings[search]; ok {
+		return siblings, nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return nil, n.await(search)
+}
+
+// await needs n.mu.
+func (n *neighbours) await(search shard.WitnessSearch) error {
+	if n.searches == nil {
+		n.searches = map[shard.WitnessSearch]bool{}
+	}
+	n.searches[search] = true
+	return errPutOff
+}
+
+// FetchUp implements shard.Neighbours.
+func (n *neighbours) FetchUp(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
+	if all, ok := n.ups[search]; ok {
 		for _, w := range all {
 			found = append(found, w.Between(search.MinT, search.MaxT))
 		}
@@ -73,9 +93,9 @@ func (n *neighbours) Fetch(p model.Partition, search shard.WitnessSearch) (found
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.near == nil {
-		n.near, n.searches = map[model.Partition][]model.Partition{}, map[shard.WitnessSearch]bool{}
+		n.near = map[model.Partition][]model.Partition{}
 	}
-	if search.Metric == pair.UpMetric && !n.hasNoShard {
+	if !n.hasNoShard {
 		if _, ok := n.near[p]; !ok {
 			n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
 		}
@@ -83,8 +103,7 @@ func (n *neighbours) Fetch(p model.Partition, search shard.WitnessSearch) (found
 			return nil, nil
 		}
 	}
-	n.searches[search] = true
-	return nil, errPutOff
+	return nil, n.await(search)
 }
 
 func (n *neighbours) putOffSeries(i int) error {
@@ -104,8 +123,8 @@ func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
 
 // fetchSearches makes one request for the targets' ups, and one for the series' siblings.
 func (n *neighbours) fetchSearches(ctx context.Context) error {
-	if n.fetched == nil {
-		n.fetched = map[shard.WitnessSearch][]pair.Witness{}
+	if n.ups == nil {
+		n.ups, n.siblings = map[shard.WitnessSearch][]pair.Witness{}, map[shard.WitnessSearch]*pair.Siblings{}
 	}
 	for _, ofUp := range []bool{true, false} {
 		searches := slices.DeleteFunc(slices.Collect(maps.Keys(n.searches)), func(s shard.WitnessSearch) bool { return (s.Metric == pair.UpMetric) != ofUp })
@@ -121,7 +140,14 @@ func (n *neighbours) fetchSearches(ctx context.Context) error {
 			return err
 		}
 		for _, s := range searches {
-			n.fetched[s] = found[family{s.Target, s.Metric}]
+			switch all := found[family{s.Target, s.Metric}]; {
+			case ofUp:
+				n.ups[s] = all
+			case found == nil:
+				n.siblings[s] = nil
+			default:
+				n.siblings[s] = pair.SiblingsIn(s.Span, all)
+			}
 		}
 	}
 	n.near, n.searches = nil, nil

@@ -114,13 +114,13 @@ func halvesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 // It also returns what is Work.Unwitnessed in a reply.
 func (s *Server) ChooseHalves(
 	ctx context.Context, of *tenant.Tenant, q Request, lease *budget.Lease, t *Task, halves [][]byte,
-) (batch []byte, unwitnessed []model.Partition, _ error) {
+) (batch []byte, _ Unwitnessed, _ error) {
 	q.tenant = of
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	tell, err := x.witnessesOfFetched(ctx, t, halves)
 	if err != nil {
-		return nil, nil, err
+		return nil, Unwitnessed{}, err
 	}
 	err = x.eachFetched(ctx, halves, tell != nil, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
 		before := len(batch)

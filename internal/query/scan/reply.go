@@ -73,8 +73,8 @@ type Work struct {
 	Disputed bool
 	// LateHalves has the ranks of the halves that are late for some series, of which a less preferred half has come further.
 	LateHalves []uint64
-	// Unwitnessed are the partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
-	Unwitnessed []model.Partition
+	// Unwitnessed says why some pairs may have chosen their halves wrongly.
+	Unwitnessed Unwitnessed
 	// Behind is the wait for replicas to apply their logs.
 	Behind time.Duration
 	// Queued and Busy are the times spent waiting for cores and on them, summed over all workers.
@@ -88,7 +88,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
 		LateHalves: p.Work.LateHalves, Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
-		Unwitnessed: convert[uint32](p.Work.Unwitnessed), KeptPoints: p.Work.KeptPoints,
+		Unwitnessed: convert[uint32](p.Work.Unwitnessed.Partitions), TooManyWitnesses: p.Work.Unwitnessed.TooMany, KeptPoints: p.Work.KeptPoints,
 		FoundWatermark: p.Hold.Found, UnseenWatermark: p.Hold.Unseen, Refusal: []byte(p.Hold.Refusal), Waiting: p.Hold.Waiting, Overdue: p.Hold.Overdue,
 	}
 	for _, r := range p.Recoveries {
@@ -147,8 +147,9 @@ func DecodeReply(body []byte) (*Reply, error) {
 			Refusal: string(m.Refusal), Waiting: m.Waiting, Overdue: m.Overdue,
 		},
 		Work: Work{
-			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed, LateHalves: m.LateHalves, Unwitnessed: convert[model.Partition](m.Unwitnessed),
-			Series: m.Series, Points: m.Points, KeptPoints: m.KeptPoints, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
+			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed, LateHalves: m.LateHalves,
+			Unwitnessed: Unwitnessed{convert[model.Partition](m.Unwitnessed), m.TooManyWitnesses},
+			Series:      m.Series, Points: m.Points, KeptPoints: m.KeptPoints, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},
 	}
 	for _, r := range m.Recoveries {

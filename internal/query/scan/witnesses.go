@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
@@ -24,29 +25,42 @@ type family struct {
 	metric string
 }
 
+// Unwitnessed says why some pairs have lacked the witnesses that they needed to choose their halves.
+type Unwitnessed struct {
+	// Partitions are those of which no replica has given them.
+	Partitions []model.Partition
+	// TooMany says that they were over mostSiblings.
+	TooMany bool
+}
+
+// mostSiblings bounds the halves that one request fetches of some families, for a span of time. Beyond a few hundred
+// of each, they may have about four million points at the usual interval.
+func mostSiblings(families int, minT, maxT int64) int64 {
+	const ofEach, points, interval = 512, 4 << 20, 15_000
+	return int64(ofEach*families) + points/(1+(maxT-minT)/interval)
+}
+
 // fetchWitnesses fetches from some partitions what some searches for a task's series ask for. The query does not ask for those
-// series, so it does not fail if they cannot be read, but notes their partitions.
+// series, so it does not fail if they cannot be read, but notes their partitions. It returns nil if they are too many.
 func (x *execution) fetchWitnesses(ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch) (map[family][]pair.Witness, error) {
-	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{witnessTask(t, x.ReplicaLabel, searches)}}
+	task := witnessTask(t, x.ReplicaLabel, searches)
+	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{task}}
 	families := map[family]bool{}
 	for _, s := range searches {
 		families[family{s.Target, s.Metric}] = true
 	}
 	if searches[0].Metric != pair.UpMetric {
-		q.MaxSeries = int64(2 * shard.MostSiblings * len(families)) // A search counts halves.
+		q.MaxSeries = mostSiblings(len(families), task.MinT, task.MaxT)
 	}
 	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
-	x.unwitnessed = append(x.unwitnessed, missing...)
+	x.unwitnessed.Partitions = append(x.unwitnessed.Partitions, missing...)
 	if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
-		return nil, nil // The families are too large.
+		x.unwitnessed.TooMany = true
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	found, err := x.decodeWitnesses(ctx, results, families)
-	maps.DeleteFunc(found, func(f family, all []pair.Witness) bool {
-		return f.metric != pair.UpMetric && len(all) > shard.MostSiblings
-	})
-	return found, err
+	return x.decodeWitnesses(ctx, results, families, task.MinT+pair.History)
 }
 
 // A teller tells a fetched pair what it needs to know of its target, and reports whether that was anything.
@@ -146,19 +160,34 @@ func (x *execution) eachFetched(
 	})
 }
 
-// decodeWitnesses returns some families among the results of a witnessTask.
-func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte, families map[family]bool) (map[family][]pair.Witness, error) {
+// decodeWitnesses returns some families among the results of a witnessTask. Of siblings it keeps only those that change
+// from some time on, and one of each pattern.
+func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte, families map[family]bool, from int64) (map[family][]pair.Witness, error) {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
 	found := map[family][]pair.Witness{}
 	if len(halves) == 0 {
 		return found, nil
 	}
+	type pattern struct {
+		family
+		hash xxh3.Uint128
+	}
+	var scratch []byte
+	isKept := map[pattern]bool{}
 	return found, x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
 		f := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
 		if s.Pair == nil || !families[f] {
 			return nil
 		}
 		w := s.Pair.AsWitness(l, math.MinInt64, math.MaxInt64)
+		if !w.IsUp() {
+			scratch = w.AppendPattern(scratch[:0])
+			own := pattern{f, xxh3.Hash128(scratch)}
+			if isKept[own] || !w.ChangesFrom(from) {
+				return nil
+			}
+			isKept[own] = true
+		}
 		found[f] = append(found[f], w)
 		return x.Grow(int64(bytesPerSighting * len(w.Seen)))
 	})

@@ -7,9 +7,9 @@ import (
 )
 
 // A series that only one scrape has seen, and whose speaker never had its turn, is *owed*: the speaker might have seen it too,
-// and paged. It is shown from the takeover until its half's next scrape. For that time its *siblings*, which are the target's
-// other series of the metric, are held as that scrape found them: none begins or ends. So no series stands beside the one that
-// replaces it. One that a hold hides altogether is owed in its turn.
+// and paged. It is shown from the takeover until its half's next scrape. For that time its Siblings are held as that
+// scrape found them: none begins or ends. So no series stands beside the one that replaces it, and none is owed whose
+// siblings are not known. One that a hold hides altogether is owed in its turn.
 
 // longestChain is how long after a takeover series can be owed, one after the other.
 const longestChain = History
@@ -57,11 +57,11 @@ type glimpse struct {
 }
 
 // Hold works out the holds in one of TakeoversNear, from the series' siblings there.
-func (p *Pair) Hold(span Span, siblings []Witness) {
+func (p *Pair) Hold(span Span, siblings *Siblings) {
 	own := p.AsWitness(nil, span.MinT, span.MaxT)
 	glimpses := p.target.appendGlimpses(nil, &own)
-	for i := range siblings {
-		glimpses = p.target.appendGlimpses(glimpses, &siblings[i])
+	for i := range siblings.glimpses {
+		glimpses = p.target.appendGlimpses(glimpses, &siblings.glimpses[i])
 	}
 	slices.SortFunc(glimpses, func(a, b glimpse) int { return cmp.Compare(a.first.t, b.first.t) })
 	var holds []hold

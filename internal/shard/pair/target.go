@@ -19,7 +19,7 @@ import (
 //   - What another half reports waits for the speaking half. If that stays silent about the series, the change takes
 //     effect when it has *settled*: at the reporter's first scrape that speaks, or by which the speaker has had its turn.
 //   - A series that ends while it waits for a speaker that never has its turn is *owed*. See owed.go.
-//   - Every successful scrape of a slow target speaks, and a series that its target stamps ends with the first that says so.
+//   - Every successful scrape of a slow target speaks. A point that its target has stamped goes by the scrape that brought it.
 //
 // See journal/one-half-speaks-for-a-target.md.
 
@@ -323,25 +323,32 @@ func (t *Scrapes) settlesAt(s scrape) int64 {
 // trueEnd returns when a stale marker ends the series, if it came with a successful scrape.
 func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 	s, ok := p.scrapeOf(marker)
-	if !ok || p.isStampedBefore(marker) {
-		return marker.t, ok
+	if !ok {
+		return marker.t, false
 	}
 	return max(p.target.settlesAt(s), heldUntil(p.holds, marker.t)), true
 }
 
-// isStampedBefore reports whether the point before a stale marker has a time of the target's. The series that takes this
-// one's place then waits for no half, since its points are of no scrape either.
-func (p *Pair) isStampedBefore(marker place) bool {
-	if marker.at == 0 || marker.t-p.before(marker).t > History {
-		return false
+// carrierOf is scrapeOf, but takes a point that its target has stamped to have come with its half's next scrape.
+func (p *Pair) carrierOf(at place) (_ scrape, ok bool) {
+	if len(p.target.spoken) == 0 {
+		return scrape{}, false
 	}
-	_, isOfAScrape := p.scrapeOf(p.before(marker))
-	return !isOfAScrape && p.outcome(p.before(marker)) == live
+	rank, ok := p.target.rankOf(p.halves[at.half].sender)
+	if !ok {
+		return scrape{}, false
+	}
+	stored := &p.target.scrapes.halves[rank].stored
+	i := countBefore(stored.T, at.t)
+	if i == stored.Len() || stored.T[i]-at.t > int64(stored.V[i]) {
+		return scrape{}, false
+	}
+	return scrape{place{stored.T[i], int32(rank), int32(i)}, int64(stored.V[i])}, true
 }
 
 // isPremature reports whether a live point would show a series that the speaking half has yet to begin, or has just ended.
 func (p *Pair) isPremature(at place, newest []place) bool {
-	s, ok := p.scrapeOf(at)
+	s, ok := p.carrierOf(at)
 	if !ok {
 		return false
 	}
@@ -357,15 +364,19 @@ func (p *Pair) isPremature(at place, newest []place) bool {
 
 // isUnsettled reports whether a live point is one of a series whose beginning is waiting for the speaking half, or for an owed series.
 func (p *Pair) isUnsettled(at place) bool {
-	s, ok := p.scrapeOf(at)
+	s, ok := p.carrierOf(at)
 	for first := at; ok; first = p.before(first) {
-		isHeld, hasSettled := heldUntil(p.holds, first.t) > at.t, p.target.hasSettled(s, first.t)
+		reported, isKnown := p.carrierOf(first)
+		reportedAt := first.t
+		if isKnown {
+			reportedAt = reported.t
+		}
+		isHeld, hasSettled := heldUntil(p.holds, reportedAt) > s.t, p.target.hasSettled(s, reportedAt)
 		if hasSettled && !isHeld {
 			break
 		}
 		if p.begins(first) {
-			reported, ok := p.scrapeOf(first)
-			return ok && (isHeld || p.target.waits(reported))
+			return isKnown && (isHeld || p.target.waits(reported))
 		}
 	}
 	return false

@@ -43,6 +43,9 @@ func (w Witness) Between(minT, maxT int64) Witness {
 // IsUp reports whether the witness is an UpMetric.
 func (w Witness) IsUp() bool { return w.isUp }
 
+// Agrees reports whether the witness has no label with another value than a series has.
+func (w Witness) Agrees(l model.Labels) bool { return !differInALabel(w.labels, l) }
+
 // IsAlone reports whether the series and some witnesses are all of one sender, which then always speaks.
 func (p *Pair) IsAlone(all []Witness) bool {
 	return len(p.halves) == 1 && !slices.ContainsFunc(all, func(w Witness) bool {
