@@ -31,6 +31,7 @@ Only the last was built.
 `TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags` restarts eight Agents with random tags, on three real nodes. Their programs repeat or contradict the host's tags. It checks the sum after each flush, and at the end at every second. Seven of its eight seeds fail on c8a3432e.
 
 Our first version passed those eight, and failed on four of the next sixteen. It looked only at the tags of the period in which a series had its last point, but an Agent that adds its tags is a period ahead of the catalog.
+Two more seeds failed where a host went back to earlier tags. A request whose series all exist gives them up while it waits for its commit, so it found no host to look at afterwards. It now notes them first.
 Another seed got `conflicting_senders`, as its Agent began or ceased to add its tags three times in seconds. That is how [two writers](one-writer.md) are found, and takes an `expected_tags_duration` of under five minutes and a restart. The oracle leaves a third switch out.
 
 ## What it costs

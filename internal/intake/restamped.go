@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"math"
@@ -20,34 +21,83 @@ import (
 // stampsSpread is the time that tenant.TagsApplyFrom leaves every node to hear of new stamps.
 const stampsSpread = time.Second
 
-// endRestamped ends the series that a change of their host's stamps has renamed. It must follow the storing of the
-// builder's points: of two requests that pass each other, one then finds the other's. The request holds the watermark
-// meanwhile, so rules see a successor and its predecessor's end, or neither.
-func (in *Intake) endRestamped(ctx context.Context, b *decode.Builder, r *request) error {
-	if !r.Datadog || !r.tenant.Settings.DatadogHostTags {
+// A flush is what must be remembered of a Datadog request's series, which it may give up while it is stored.
+type flush struct {
+	hosts          map[string]bool
+	oldest, newest int64
+	// metrics is nil unless some host's stamps were known to be changing.
+	metrics map[string]bool
+}
+
+// noteFlush comes before the storing of the builder's series.
+func (r *request) noteFlush(b *decode.Builder) {
+	t := r.tenant
+	if !r.Datadog || !t.Settings.DatadogHostTags || len(t.Learned)+len(t.TagKeys.OfHosts) == 0 {
+		return
+	}
+	r.flush = flush{hosts: map[string]bool{}, oldest: b.Oldest, newest: b.Newest}
+	var last []byte
+	for i := range b.Series {
+		if host := b.Series[i].Labels.Get(model.HostLabel); !bytes.Equal(host, last) {
+			last, r.flush.hosts[string(host)] = host, true
+		}
+	}
+	if len(r.restamped(t)) > 0 {
+		r.flush.metrics = map[string]bool{}
+		for i := range b.Series {
+			r.flush.metrics[string(b.Series[i].Labels.Get(model.MetricName))] = true
+		}
+	}
+}
+
+// restamped returns the stamps of the flush's hosts, where it has points from before a change or from soon after it.
+func (r *request) restamped(t *tenant.Tenant) map[string]tenant.Learned {
+	hosts := map[string]tenant.Learned{}
+	for host := range r.flush.hosts {
+		stamps := t.Learned[tenant.LearnedKey(host)]
+		if host == r.adding && !slices.Equal(stamps.Tags, r.added) { // The catalog is full, or out of reach.
+			stamps = stamps.Announce(r.added, r.flush.newest)
+		}
+		if stamps.PeriodOf(r.flush.oldest-tenant.RenamingLasts.Milliseconds()) < len(stamps.Former) {
+			hosts[host] = stamps
+		}
+	}
+	return hosts
+}
+
+// endRestamped ends the series that a change of their host's stamps has renamed. It must follow the storing of the flush:
+// of two requests that pass each other, one then finds the other's points. The request holds the watermark meanwhile, so
+// rules see a successor and its predecessor's end, or neither.
+func (in *Intake) endRestamped(ctx context.Context, r *request) error {
+	if len(r.flush.hosts) == 0 {
 		return nil
 	}
-	if err := in.endByStored(ctx, b, r); err != nil || !r.isLearned {
+	if err := in.endByStored(ctx, r); err != nil || !r.isLearned {
 		return err
 	}
 	// The rest of the flush may still be on its way through nodes that have yet to hear of the stamps.
 	r.isLearned = false
 	clock.Sleep(ctx, stampsSpread)
-	return in.endByStored(ctx, b, r)
+	return in.endByStored(ctx, r)
 }
 
-func (in *Intake) endByStored(ctx context.Context, b *decode.Builder, r *request) error {
-	hosts, metrics := in.restampedHosts(b, r)
+func (in *Intake) endByStored(ctx context.Context, r *request) error {
+	// The catalog may have changed since the request was decoded.
+	t, ok := in.writer.catalog.Tenant(r.Tenant)
+	if !ok || t.Generation != r.tenant.Generation {
+		return nil
+	}
+	hosts, f := r.restamped(t), &r.flush
 	if len(hosts) == 0 {
 		return nil
 	}
 	matchers := []*labels.Matcher{matchAny(model.HostLabel, slices.Collect(maps.Keys(hosts)))}
 	// The request with the sign also answers for those of its flush that came before the host was stamped.
-	if !metrics[decode.AgentsSign] {
-		matchers = append(matchers, matchAny(model.MetricName, slices.Collect(maps.Keys(metrics))))
+	if f.metrics != nil && !f.metrics[decode.AgentsSign] {
+		matchers = append(matchers, matchAny(model.MetricName, slices.Collect(maps.Keys(f.metrics))))
 	}
 	reach := tenant.RenamingLasts.Milliseconds()
-	found, err := in.readStored(ctx, r, b.Oldest-reach, b.Newest+reach, matchers...)
+	found, err := in.readStored(ctx, r, f.oldest-reach, f.newest+reach, matchers...)
 	if err != nil {
 		return err
 	}
@@ -59,37 +109,9 @@ func (in *Intake) endByStored(ctx context.Context, b *decode.Builder, r *request
 	var endings []model.Series
 	rules := in.rulesFor(r, nil)
 	for host, stamps := range hosts {
-		endings = append(endings, succession.Endings(byHost[host], periodsOf(stamps, &rules), b.Oldest-reach/2, b.Newest+reach/2)...)
+		endings = append(endings, succession.Endings(byHost[host], periodsOf(stamps, &rules), f.oldest-reach/2, f.newest+reach/2)...)
 	}
 	return in.endRenamed(ctx, r, endings)
-}
-
-// restampedHosts returns the stamps of the builder's hosts that have points from before a change or soon after it, and
-// those hosts' metrics. It goes by the catalog as it is now, which may be later than the request's.
-func (in *Intake) restampedHosts(b *decode.Builder, r *request) (hosts map[string]tenant.Learned, metrics map[string]bool) {
-	t, ok := in.writer.catalog.Tenant(r.Tenant)
-	if !ok || t.Generation != r.tenant.Generation || (len(t.Learned) == 0 && r.adding == "") {
-		return nil, nil
-	}
-	hosts, metrics = map[string]tenant.Learned{}, map[string]bool{}
-	var host string
-	var isNear bool
-	for i := range b.Series {
-		if own := b.Series[i].Labels.Get(model.HostLabel); string(own) != host {
-			host = string(own)
-			stamps := t.Learned[tenant.LearnedKey(host)]
-			if host == r.adding && !slices.Equal(stamps.Tags, r.added) { // The catalog is full, or out of reach.
-				stamps = stamps.Announce(r.added, b.Newest)
-			}
-			if isNear = stamps.PeriodOf(b.Oldest-tenant.RenamingLasts.Milliseconds()) < len(stamps.Former); isNear {
-				hosts[host] = stamps
-			}
-		}
-		if isNear {
-			metrics[string(b.Series[i].Labels.Get(model.MetricName))] = true
-		}
-	}
-	return hosts, metrics
 }
 
 func periodsOf(stamps tenant.Learned, rules *decode.Rules) []succession.Period {

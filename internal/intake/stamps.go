@@ -44,6 +44,7 @@ type stamping struct {
 	adding    string
 	added     []string
 	isLearned bool
+	flush     flush
 }
 
 // findAddedTags sets r.sent.

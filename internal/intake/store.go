@@ -44,6 +44,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	var final, limited, uncompared, noMemory error
 	j.covered, j.overLimit = false, nil
 	for {
+		if !j.paused {
+			r.noteFlush(&j.builder)
+		}
 		written, err := in.storePart(ctx, j, r)
 		all.add(written)
 		switch refusal, refused := errors.AsType[*limits.Refusal](err); {
@@ -60,7 +63,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		default:
 			return Written{}, err
 		}
-		if err := in.endRestamped(ctx, &j.builder, r); err != nil {
+		if err := in.endRestamped(ctx, r); err != nil {
 			return Written{}, err
 		}
 		if !j.builder.HasMoreParts() {

@@ -66,7 +66,10 @@ func (a *restartingAgent) flush(added []string) {
 }
 
 func (a *restartingAgent) requireEachCountsOnce(at int64) {
-	require.Equal(a.t, fmt.Sprint(len(a.programs)), a.sum(`{__name__=~"queue."}`, at), "at %d", at)
+	const gauges = `{__name__=~"queue."}`
+	if sum := a.sum(gauges, at); sum != fmt.Sprint(len(a.programs)) {
+		a.t.Fatalf("%d gauges count as %s at %d: %v", len(a.programs), sum, at, a.ask("timestamp("+gauges+")", at))
+	}
 }
 
 func TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags(t *testing.T) {
