@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-If amtool's clock differs from that of the node's machine, its silence begins early or late.
+If amtool's clock differs from that of the node's machine, its silence begins early or late. If one node's machine is ahead, a silence that is planned there for the time that machine shows, to within 5 s, mutes at once.
 
 ## The refusal
 
@@ -27,7 +27,7 @@ is planned for the very seconds that one wrong machine shows. So that guess was 
 No node's machine has stepped, and a silence arrives that begins in an hour. In the first history the client's clock has stepped an hour ahead, and it means the present: it must mute at once. In the second the client plans a silence for then: it must not.
 The request says nothing of the client's clock, so the two are alike byte for byte, and refusing would refuse every planned silence. `TestASilenceFromAClientThatAloneHasSteppedIsNotLeftPending` is the marked test.
 
-The second reader's verdict on the refusal and on what it leaves: open.
+**The second reader's verdict,** by reading: the refusal and the two histories stand. The known issue left out the third row, which is a guess that can lose a page, and now has it. That row has a fix, so the page does not get `Fix: none`. A silence that begins late pages falsely too.
 
 ## As it was closed
 

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-An alert that came and went within the lateness before someone made a silence for the present may never page. A smaller `lateness_seconds` narrows that.
+An alert that came and went within the lateness before someone made a silence for the present may never page. A smaller `lateness_seconds` narrows that. A page can also come up to a lateness into a planned silence or time interval.
 
 ## How it showed
 
@@ -54,7 +54,9 @@ The lateness is 75 s. An alert fires from 180 s, and someone makes a silence at 
 2. It goes on, and the silence was made for it. Any page is one that its maker has asked not to get.
 
 These are alike at the flush, but not at 305 s, when the end is known. A page could be owed then and sent after the silence, as 89dd33a4 did. T1490 was such a page, and was reported as false.
-So what is left is a choice between two harms, and not strictly without a fix. The second reader's verdict: open.
+So what is left is a choice between two harms, and not strictly without a fix.
+
+**The second reader's verdict,** by reading: agreed, and so it stays open. The histories differ at 305 s, and a page may wait. The known issue said nothing of the page that comes inside a planned mute, which is right by its data's time and will still surprise whoever gets it. It now does.
 
 ## The tests
 

@@ -8,7 +8,7 @@ Harm: Lost pages
 
 ## Known issue
 
-At an outside Alertmanager, a late page that arrives in a later mute can be lost to the muted routes, if the alert is a source of inhibition. It can also be lost if a mute begins just before its group's next flush, if an inhibition pauses or the leader changes as it ends, or if Alertmanager's status fails for 15 minutes of a time interval or an inhibition. A tenant's own pager does not have this fault.
+At an outside Alertmanager, a late page that arrives in a later mute can be lost to the muted routes, if the alert is a source of inhibition. It can also be lost if a mute begins just before its group's next flush, if an inhibition pauses or the leader changes as it ends, or if Alertmanager's status fails for 15 minutes of a time interval or an inhibition. A route that was muted also misses the page's copy if it is muted again when the last such route is free, or for over five days. A tenant's own pager does not have these faults.
 
 To see it, let such an alert come and go during a cut, and begin a long silence or time interval between its end and the cut's.
 
@@ -54,4 +54,4 @@ They do not cover the guesses of [T920](t920-a-fault-loses-a-page-kept-for-a-sil
 
 An outside test of the fixes to teams' controls read the two histories. Agreed for the partly muted page and the silenced source, in that no one answer is right in both, and not for the guesses of T920 and T921. For the partly muted page it proves some harm, not a lost page: resolving and sending again loses none in either history and costs a duplicate, which A37 prefers.
 
-The second reader's verdict on the copy, and on what it leaves: open.
+On the copy, by another reader, and by reading only: it is the duplicate that the first pair of histories calls for. The known issue left out two losses that the section on the fix admits, and now has them. Seed 13's lost page has no shown cause, so the list may still be short.

@@ -18,3 +18,10 @@
 
 No story has 200 tenants, so none reaches what a crowded node does. With that number set to 1, twenty tests passed at `-seeds 60`, and none paged falsely or lost a page. One failed by [V1251](../bugs/v1251-rules-stood-for-as-long-as-the-date-was-ahead.md).
 But `TestALossEachMinuteAmong24NodesDelaysNoPageAboutAHostsOwnValues` then had a page 54 s late, so its 10 s hold only for a node that is not crowded.
+
+## A third reader, on the mending
+
+The second reader made that change, in 7ab5303e. **It is stricter than what it replaced,** by reading. A group passes a window only in `judgeWindows`, so the check there sees all that the audit did, and the clause for a group without lanes only keeps it from judging one that has yet to run.
+It has a blind spot, as it had before: a short read counts only once all of the team's groups have passed its window, and any group's second read of that expression clears it. A story that ends with one group stuck is not judged.
+
+The commit's verdicts on U511 and U701 follow from their pages, and claim no run.
