@@ -53,6 +53,7 @@
 - [Earlier benchmarks](earlier-benchmarks.md)
 - [Where does a pair's window begin and end?](edges-of-a-pair.md)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
+- [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md)
 - [Even nodes from the start](even-nodes.md)
 - [A graph and a rule get the same bits](exact-answers.md)
 - [The exceptions about answers](exceptions-for-answers.md)
@@ -183,6 +184,7 @@
 - [Timelines in place of tiles](shared-timelines.md)
 - [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md)
 - [A shorter CI](shorter-ci.md)
+- [How does a series of a large metric find the one that it replaces?](siblings-by-their-times.md)
 - [How do people sign in, and read several tenants?](sign-in-and-several-tenants.md)
 - [The log's simulation, and what it found](simulation.md)
 - [A leader on a bad link](slow-links.md)

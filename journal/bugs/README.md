@@ -1031,11 +1031,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U510: while both halves of a pair are overdue, its rate is the preferred half's alone](u510-both-halves-are-overdue-at-once.md)
 - [U511: a pair's count is one short as its second half goes away](u511-a-count-is-short-as-the-second-half-goes.md)
 - [U515: a pair whose `up` could not be read showed both sides of a changed label, as complete](u515-an-unreadable-up-left-no-mark.md)
-- [V301: a series with its own value for a host's tag is renamed when the Agent stops adding that **(open)**](v301-a-series-own-value-beside-the-agents.md)
+- [V301: a series with its own value for a host's tag is renamed when the Agent stops adding that](v301-a-series-own-value-beside-the-agents.md)
 - [V952: one short gap after a pause upset a pair's counts](v952-one-short-gap-after-a-pause.md)
-- [V953: a sum doubles for one flush as an Agent begins to add other tags **(open)**](v953-a-request-before-the-agents-sign.md)
+- [V953: a sum doubles for one flush as an Agent begins to add other tags](v953-a-request-before-the-agents-sign.md)
 - [V1200: a rule's long window stopped following a series whose points come late](v1200-kept-window-of-a-delayed-series.md)
 - [V1201: a small panel could miss a host's new tags](v1201-small-panel-missed-new-tags.md)
+- [W600: a flush that overtakes the announcement of its tags doubles a sum **(open)**](w600-a-flush-before-its-announcement.md)
+- [W601: without `up`, a pair can still show a series beside its successor **(open)**](w601-a-pair-without-up-can-still-overlap.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)

@@ -21,6 +21,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A second cause that came only by chance](a-second-cause-by-chance.md)
 - [A silence that starts within a step of the clocks](a-silence-within-a-step.md)
 - [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
+- [A slow node, and one that is only busy](a-slow-node-and-a-busy-one.md)
 - [A summary in place of an equal share of alert state](a-summary-in-place-of-an-equal-share.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
 - [A write of unknown outcome beside a repair](a-write-of-unknown-outcome-beside-a-repair.md)
