@@ -151,7 +151,7 @@ func (s *State) WhileDeleting(tenant string, shard Shard, deleteSeries func()) {
 	before := shard.CountRunning(selections)
 	deleteSeries()
 	after := shard.CountRunning(selections)
-	s.mu.Lock()
+	s.lockToChange()
 	defer s.mu.Unlock()
 	for i, c := range sources {
 		c.shrink(before[i] - after[i])
@@ -163,7 +163,7 @@ func (s *State) NoteEndedSeries(tenant string, via uint32, ended int) {
 	if ended == 0 {
 		return
 	}
-	s.mu.Lock()
+	s.lockToChange()
 	defer s.mu.Unlock()
 	if t := s.teams[tenant]; t != nil && s.version >= versionCountedEnds {
 		for _, c := range t.sources[1:] {

@@ -167,7 +167,7 @@ func (s *State) NoteWrite(tenant string, via uint32, newest int64) {
 	if !s.onTrial.Load() || via == 0 {
 		return
 	}
-	s.mu.Lock()
+	s.lockToChange()
 	defer s.mu.Unlock()
 	t := s.trials[tenant]
 	if t == nil || s.Heard() < t.leap.at-leastLeap/2 { // The write is still dated by the old time.

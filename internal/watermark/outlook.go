@@ -193,13 +193,21 @@ func union(troubles []Trouble) []Trouble {
 
 // Outlook returns the tenant's outlook in this partition, which is zero before the first heartbeat.
 // It is the strictest of what each trouble and loss asks: see "What a reader awaits" in docs/watermark.md.
+// The caller must not change its lists.
 func (s *State) Outlook(t Terms) Outlook {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	limit := s.Clock() - t.Lateness
-	if limit <= 0 {
+	if s.Clock() <= t.Lateness {
 		return Outlook{}
 	}
+	o := s.keptOutlook(t)
+	o.ReleasedAt = s.releases[t.Tenant]
+	o.OnTimeSince = s.onTimeSince(t)
+	return o
+}
+
+func (s *State) computeOutlook(t Terms) Outlook {
+	limit := s.Clock() - t.Lateness
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	if troubles := s.troubles[t.Tenant]; len(troubles) > 0 {
 		awaited := make([]Trouble, len(troubles))
@@ -214,10 +222,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	for l, later := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
-	o = s.addCrowds(s.addTrial(s.addDoubts(s.addRough(o, t), t), t))
-	o.ReleasedAt = s.releases[t.Tenant]
-	o.OnTimeSince = s.onTimeSince(t)
-	return o
+	return s.addCrowds(s.addTrial(s.addDoubts(s.addRough(o, t), t), t))
 }
 
 // outlook returns what the trouble alone makes of a tenant's outlook. Only a lasting one can tell of strangers and retries.

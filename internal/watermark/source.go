@@ -295,7 +295,7 @@ func (s *State) expireSources(t *team) bool {
 
 // DeleteTenant forgets a tenant's sources, so that a later tenant of the name neither waits for them nor sees them.
 func (s *State) DeleteTenant(tenant string) {
-	s.mu.Lock()
+	s.lockToChange()
 	defer s.mu.Unlock()
 	s.deleteTeam(tenant)
 	s.releaseWitnesses(tenant, "")

@@ -121,6 +121,7 @@ type State struct {
 	evidence
 	// earlierLeaps are those of the last tick.
 	earlierLeaps []timeline.Leap
+	kept         keptOutlooks
 
 	// The rest is used only by the rules of version 8.
 	losses         []*loss // oldest first
@@ -295,7 +296,7 @@ func (s *State) find(id rpc.NodeID) (int, bool) {
 // Apply takes the next entry of the log. It returns nil, or the error for which
 // it ignored a malformed entry.
 func (s *State) Apply(entry []byte, shard Shard) any {
-	s.mu.Lock()
+	s.lockToChange()
 	defer s.mu.Unlock()
 	tick, m, err := decodeEntry(entry)
 	switch {

@@ -30,6 +30,9 @@ const (
 	// A node checks so many series a second, with a burst of so many, and each request counts for some more. The loss of
 	// a zone holds all tenants, and to check every panel then took a fifth of the cores that were left.
 	checkedPerSecond, checkedAtOnce, checkedPerRequest = 20_000, 200_000, 50
+	// A check that takes longer than so much for each series counts by its time. So checks take a sixth of a core at most,
+	// and less where they have to wait for one.
+	timePerChecked = 8 * time.Microsecond
 )
 
 // Check says when a node checks the selected series by its own replicas' outlook.
@@ -70,21 +73,41 @@ func (h Hold) Merge(other Hold) Hold {
 }
 
 // outlookToCheck returns the replicas' outlook, or nil if a check could make no difference to the request.
-func (s *Server) outlookToCheck(q *Request, t *tenant.Tenant, replicas []Replica, mark int64) *watermark.Outlook {
+// If the node cannot afford one, it also returns nil, and sets the reply's Hold.
+func (s *Server) outlookToCheck(q *Request, t *tenant.Tenant, replicas []Replica, reply *Reply) *watermark.Outlook {
+	mark := reply.Watermark
 	if q.Check == CheckNever || mark == 0 || s.cfg.Clock.Now().Sub(time.UnixMilli(mark)) < t.Settings.Lateness()+heldBy {
 		return nil
 	}
 	if !slices.ContainsFunc(q.Tasks, func(t Task) bool { return t.MaxT > mark }) {
 		return nil
 	}
-	o := replicas[0].Outlook(t)
-	for _, r := range replicas[1:] {
-		o = o.Merge(r.Outlook(t))
+	mayCheck := s.checks.TokensAt(s.cfg.Clock.Now()) > 0
+	var o watermark.Outlook
+	for i, r := range replicas {
+		own := r.Outlook(t)
+		own.Waits, own.GivenUp = nil, nil // They are dear to merge, and no check reads them.
+		if !mayCheck {
+			own.Troubles, own.Refused = nil, nil
+		}
+		if i == 0 {
+			o = own
+		} else {
+			o = o.Merge(own)
+		}
 	}
 	if !o.Held() || (q.Check == CheckIfRefused && o.Refusal == "") {
 		return nil
 	}
+	if !mayCheck {
+		reply.Hold = uncheckedHold(&o)
+		return nil
+	}
 	return &o
+}
+
+func uncheckedHold(o *watermark.Outlook) Hold {
+	return Hold{Refusal: o.Refusal, Overdue: o.Tenant < o.Limit-o.Horizon}
 }
 
 // errUnchecked says that a request must be carried out again without the check, which may be all that it failed of.
@@ -94,19 +117,16 @@ var errUnchecked = errors.New("the series could not be checked")
 func (s *Server) executeChecked(
 	ctx context.Context, q Request, o *watermark.Outlook, partitions []model.Partition, lease *budget.Lease, reply *Reply,
 ) ([]pieces, error) {
-	unchecked, now := Hold{Refusal: o.Refusal, Overdue: o.Tenant < o.Limit-o.Horizon}, s.cfg.Clock.Now()
-	if s.checks.TokensAt(now) <= 0 {
-		reply.Hold = unchecked
-		return nil, errUnchecked
-	}
+	now, began := s.cfg.Clock.Now(), s.cfg.Clock.Mono()
 	q.Outlook, q.MaxSeries = o, min(maxCheckedSeries, cmp.Or(q.MaxSeries, maxCheckedSeries))
 	results, err := s.execute(ctx, &q, partitions, lease, reply)
-	s.checks.ReserveN(now, checkedPerRequest+int(min(reply.Work.Series, maxCheckedSeries)))
+	effort := max(reply.Work.Series, int64((s.cfg.Clock.Mono()-began)/timePerChecked))
+	s.checks.ReserveN(now, checkedPerRequest+int(min(effort, maxCheckedSeries)))
 	if errors.Is(err, kernel.ErrNeedsEngine) {
 		return nil, err
 	}
 	if err != nil {
-		reply.Hold = unchecked
+		reply.Hold = uncheckedHold(o)
 		return nil, errUnchecked
 	}
 	lagging, err := AppendLagging(nil, slices.Concat(results[len(q.Tasks)]...))

@@ -225,7 +225,7 @@ func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, r
 			reply.Watermark = min(reply.Watermark, r.Mark(t))
 		}
 		q.watermark = reply.Watermark
-		outlook = s.outlookToCheck(q, t, replicas, reply.Watermark)
+		outlook = s.outlookToCheck(q, t, replicas, reply)
 	}
 	if q.ChangesSince != 0 {
 		reply.Changes = shard.NoChanges()
