@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -106,7 +105,7 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // Lane is a writeloop.Lane. It leaves all writes to ServeHTTP while the node is not ready.
-func (f *FrontHandler) Lane(ctx context.Context, head *rest.Head) writeloop.Write {
+func (f *FrontHandler) Lane(ctx conntrack.Context, head *rest.Head) writeloop.Write {
 	if b := f.backend.Load(); b != nil && b.Lane != nil && f.isReady(b) {
 		return b.Lane(ctx, head)
 	}

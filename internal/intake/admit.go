@@ -79,7 +79,7 @@ func (in *Intake) overloaded(r *request) *limits.Refusal {
 // admit reads a request's body into a, and waits for the request's turn. If it returns a job, even with an error, the
 // caller must release it.
 func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, error) {
-	if err := in.readBody(a, r); err != nil {
+	if err := in.readBody(ctx, a, r); err != nil {
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
@@ -119,7 +119,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 
 // readBody comes before the request is scheduled, and uses a pool of its own. Reading takes as long as the client
 // likes, and must not use up what other requests need for decoding.
-func (in *Intake) readBody(a *bodyBuffer, r *request) error {
+func (in *Intake) readBody(ctx context.Context, a *bodyBuffer, r *request) error {
 	// The buffer was picked by the length that the sender announced, and is held for as long as the sender likes.
 	if a.grow(max(a.body.Size(), initialBodyBytes)) != nil {
 		a.body = decode.Body{}
@@ -135,7 +135,7 @@ func (in *Intake) readBody(a *bodyBuffer, r *request) error {
 	}
 	r.noteBody(&a.body)
 	if r.BodyRead != nil {
-		r.BodyRead()
+		r.BodyRead(ctx)
 	}
 	return nil
 }

@@ -28,6 +28,11 @@ func (in *Intake) storeWithExemplars(ctx context.Context, b *decode.Builder, r *
 	if len(b.Exemplars) == 0 {
 		return 0, storePoints()
 	}
+	return in.storeBoth(ctx, b, r, storePoints)
+}
+
+// storeBoth is a function of its own, since what its closures share is allocated as soon as it is called.
+func (in *Intake) storeBoth(ctx context.Context, b *decode.Builder, r *request, storePoints func() error) (stored int, _ error) {
 	// Calls follow that block, so the request is no part of a convoy.
 	r.Task.StepAside()
 	r.Task = nil

@@ -70,7 +70,7 @@ type Request struct {
 	// Several goroutines may call it at once.
 	CancelIfGone func(context.Context)
 	// BodyRead, unless nil, is called once all of Body has been read.
-	BodyRead func()
+	BodyRead func(context.Context)
 	// IfAnswerIsLost, unless nil, has a function called if the sender turns out not to get its answer.
 	IfAnswerIsLost func(context.Context, func())
 	// Age, unless nil, says how long ago the request's latest bytes reached the machine.
@@ -180,8 +180,8 @@ type request struct {
 	queued time.Duration
 	// began is when Accept was first called, and identified when the request had its tenant.
 	began, identified time.Duration
-	// storing bounds the storing of a part's points.
-	storing *lazyTimeout
+	// storing is that of its latest part.
+	storing *storing
 }
 
 // leastSocketBytes is how much of a body a socket is sure to take while nobody reads it.

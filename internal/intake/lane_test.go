@@ -25,6 +25,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/api/writeloop"
@@ -169,7 +170,7 @@ func offer(lane writeloop.Lane, c *convoy.Convoy, w http.ResponseWriter, r *http
 			return false
 		}
 	}
-	write := lane(r.Context(), &head)
+	write := lane(conntrack.Shortcut(r.Context()), &head)
 	if write != nil {
 		c.Add(step(func(t *convoy.Task) convoy.Next {
 			if write.Store(r.Body, t) {

@@ -15,6 +15,8 @@ var ErrPaused = errors.New("the write is under way")
 // A Pause keeps a request between two calls of Accept.
 type Pause struct {
 	served request
+	// first is the storing of its first part.
+	first storing
 	// job is nil unless the request has paused.
 	job *job
 }

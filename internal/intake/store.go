@@ -165,7 +165,7 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 		if !j.paused {
 			r.storing.release()
 			// The job is pooled, and must not keep the request alive.
-			j.request.GivenUp, j.request.Reached, j.request.Task, j.shedder, j.mayPause = nil, nil, nil, shedder{}, false
+			j.request.Sender, j.request.Task, j.shedder, j.mayPause = nil, nil, shedder{}, false
 		}
 	}()
 	for ctx = r.storing; ; {
@@ -191,17 +191,15 @@ func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
 
 // beginStoring sets r.storing, and ties the job's write to its request.
 func (in *Intake) beginStoring(ctx context.Context, j *job, r *request) {
-	bounded := withLazyTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
-	r.storing = bounded
-	j.request.GivenUp = func() bool {
-		if r.CancelIfGone != nil {
-			r.CancelIfGone(bounded)
-		}
-		return bounded.Err() != nil
+	if r.Pause != nil && r.storing == nil {
+		r.storing = &r.Pause.first
+	} else {
+		r.storing = new(storing)
 	}
+	r.storing.start(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	r.storing.cancelIfGone, r.storing.reached = r.CancelIfGone, r.reached
 	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
-	j.request.Reached = new(r.reached)
-	j.request.Task, j.mayPause = r.Task, r.mayPause(j)
+	j.request.Sender, j.request.Task, j.mayPause = r.storing, r.Task, r.mayPause(j)
 	j.hasVariants = j.builder.HasVariants && !r.Backfill && !in.version().WritesV10()
 	if !j.covered {
 		// A retry is known by its first series.

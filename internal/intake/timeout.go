@@ -18,9 +18,9 @@ type lazyTimeout struct {
 	released bool
 }
 
-// withLazyTimeout returns a context that must be released.
-func withLazyTimeout(parent context.Context, timeout time.Duration) *lazyTimeout {
-	return &lazyTimeout{ctx: parent, deadline: time.Now().Add(timeout)}
+// start is called once. The context must then be released.
+func (c *lazyTimeout) start(parent context.Context, timeout time.Duration) {
+	c.ctx, c.deadline = parent, time.Now().Add(timeout)
 }
 
 // current returns the parent, or the real context if that has been needed.
@@ -48,3 +48,22 @@ func (c *lazyTimeout) release() {
 		c.cancel()
 	}
 }
+
+// A storing is the context in which one part of a request is stored, and the forwarder's way to ask after its sender.
+type storing struct {
+	lazyTimeout
+	// cancelIfGone and reached are the request's.
+	cancelIfGone func(context.Context)
+	reached      time.Duration
+}
+
+// HasGivenUp implements forward.Sender.
+func (s *storing) HasGivenUp() bool {
+	if s.cancelIfGone != nil {
+		s.cancelIfGone(s)
+	}
+	return s.Err() != nil
+}
+
+// Reached implements forward.Sender.
+func (s *storing) Reached() time.Duration { return s.reached }

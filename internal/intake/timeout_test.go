@@ -10,6 +10,12 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
+func withLazyTimeout(parent context.Context, timeout time.Duration) *lazyTimeout {
+	c := new(lazyTimeout)
+	c.start(parent, timeout)
+	return c
+}
+
 func TestALazyTimeoutEndsWhetherOrNotItIsWatched(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()

@@ -36,7 +36,21 @@ type callerKey struct{}
 
 // WithCaller returns a context for the work that is done for a caller.
 func WithCaller(ctx context.Context, c *Caller) context.Context {
-	return context.WithValue(ctx, callerKey{}, c)
+	return &CallerContext{ctx, c}
+}
+
+// A CallerContext is what WithCaller returns. A request that has one as its part spares an object.
+type CallerContext struct {
+	context.Context
+	Caller *Caller
+}
+
+// Value implements context.Context.
+func (c *CallerContext) Value(key any) any {
+	if _, ok := key.(callerKey); ok {
+		return c.Caller
+	}
+	return c.Context.Value(key)
 }
 
 // CallerOf returns nil if the work is done for no caller, or for one that nothing can revoke.

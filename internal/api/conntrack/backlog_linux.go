@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,10 +22,10 @@ func backlog(listener int32) (length, capacity int) {
 
 // sinceLastData returns how long ago a connection's latest bytes reached the machine, or 0 if there is no telling.
 func sinceLastData(socket int32) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
+	// Each request asks, so the call is raw, as those in poller_linux.go are, and allocates nothing. If it fails, info stays empty.
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(socket), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 

@@ -80,7 +80,7 @@ type conn struct {
 
 func newConn(in *Listener, tcp *net.TCPConn) *conn {
 	c := &conn{listener: in, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
-	c.handle.Store(polledHandle(tcp))
+	c.use(polledHandle(tcp))
 	c.attempt = c.tryRead
 	c.address, _, _ = net.SplitHostPort(tcp.RemoteAddr().String())
 	c.since.Store(int64(in.now()))
@@ -139,7 +139,7 @@ func (c *conn) fill() error {
 	}
 	c.stir()
 	h := c.handle.Load()
-	if h.set != nil || c.reach == ToKernel {
+	if c.reach == ToKernel || h.set != nil {
 		done := false
 		open := c.control(func(fd int32) { done = c.tryRead(uintptr(fd)) })
 		if done {
@@ -271,7 +271,7 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 // hungUp reports whether the next read would find that the client has closed or reset the connection.
 func (c *conn) hungUp() (gone bool) {
 	c.control(func(fd int32) { // If this end is closed, its request has been cancelled.
-		if set := c.handle.Load().set; set != nil && !set.mayHaveHungUp(fd) {
+		if c.set != nil && !c.set.mayHaveHungUp(fd) {
 			return
 		}
 		var next [1]byte

@@ -74,9 +74,25 @@ func (c *conn) begin(ctx context.Context, secure bool) context.Context {
 	return context.WithValue(ctx, key{}, c)
 }
 
-// Shortcut returns a context like ctx in which this package finds the connection at once. A write asks for it often.
-func Shortcut(ctx context.Context) context.Context {
-	return context.WithValue(ctx, key{}, ctx.Value(key{}))
+// A Context is one in which this package finds the connection at once. A write asks for that often, and each link of an
+// ordinary context's chain lies elsewhere in memory. It is a value, so that it can be part of its request.
+type Context struct {
+	context.Context
+	conn *conn
+}
+
+// Shortcut returns a Context that is like ctx.
+func Shortcut(ctx context.Context) Context {
+	c, _ := ctx.Value(key{}).(*conn)
+	return Context{ctx, c}
+}
+
+// Value implements context.Context.
+func (c *Context) Value(k any) any {
+	if _, ok := k.(key); ok && c.conn != nil {
+		return c.conn
+	}
+	return c.Context.Value(k)
 }
 
 func unwrap(accepted net.Conn) *conn {

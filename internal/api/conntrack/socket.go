@@ -18,13 +18,22 @@ import (
 // arrive, even if no goroutine waits for them. A quiet socket is watched by a QuietSet instead, which wakes nobody.
 // It goes back to Go's poller as soon as anything must wait for it.
 type socket struct {
-	// handle is replaced under mu, and before the old one's descriptor is closed.
+	// handle is replaced by use, and before the old one's descriptor is closed.
 	handle atomic.Pointer[handle]
 
 	// mu is never held while waiting for the client.
 	mu                          sync.Mutex
 	closed                      bool
 	readDeadline, writeDeadline time.Time
+	// fd and set are the handle's, which a request in the lane so need not fetch.
+	fd  int32
+	set *QuietSet
+}
+
+// use is called with mu held.
+func (s *socket) use(h *handle) {
+	s.fd, s.set = h.fd, h.set
+	s.handle.Store(h)
 }
 
 // A handle is one descriptor of a socket.
@@ -65,7 +74,7 @@ func (s *socket) control(f func(fd int32)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closed {
-		f(s.handle.Load().fd)
+		f(s.fd)
 	}
 	return !s.closed
 }
@@ -79,7 +88,7 @@ func (c *conn) quieten(set *QuietSet, m Member) error {
 	switch {
 	case s.closed:
 		return net.ErrClosed
-	case old.set == set:
+	case s.set == set:
 		c.rest()
 		return nil
 	case old.set != nil:
@@ -94,7 +103,7 @@ func (c *conn) quieten(set *QuietSet, m Member) error {
 		_ = unix.Close(fd)
 		return err
 	}
-	s.handle.Store(h)
+	s.use(h)
 	c.rest()
 	_ = old.file.Close() // The socket stays open.
 	return nil
@@ -117,7 +126,7 @@ func (s *socket) toWaitOn() *handle {
 	// If the poller has refused the file, the wait says so.
 	_ = h.file.SetReadDeadline(s.readDeadline)
 	_ = h.file.SetWriteDeadline(s.writeDeadline)
-	s.handle.Store(h)
+	s.use(h)
 	return h
 }
 
@@ -137,8 +146,8 @@ func (s *socket) setDeadline(kept *time.Time, set func(file, time.Time) error, t
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	*kept = t
-	if h := s.handle.Load(); h.set == nil {
-		return set(h.file, t)
+	if s.set == nil {
+		return set(s.handle.Load().file, t)
 	}
 	return nil
 }

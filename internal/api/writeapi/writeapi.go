@@ -125,7 +125,7 @@ type exchange struct {
 func (p *protocol) serve(in Intake, w http.ResponseWriter, r *http.Request, tenant string) {
 	e := exchange{Head: rest.HeadOf(r), protocol: p, tenant: tenant, backfill: rest.IsBackfill(r)}
 	var request intake.Request
-	e.err = e.describe(r.Context(), r.Body, &request)
+	e.err = e.describe(r.Body, &request)
 	request.Verbatim, request.RuleOutput, request.Task = rest.IsVerbatim(r), rest.IsRuleOutput(r), writeloop.TaskOf(r.Context())
 	if message, isGRPC := r.Body.(*grpcMessage); isGRPC {
 		e.grpc, request.ReadPrefix, request.Addressing.GRPCPort = true, message.readPrefix, grpcPort(r)
@@ -138,7 +138,7 @@ func (p *protocol) serve(in Intake, w http.ResponseWriter, r *http.Request, tena
 }
 
 // describe tells the intake what the head says.
-func (e *exchange) describe(ctx context.Context, body io.Reader, r *intake.Request) (err error) {
+func (e *exchange) describe(body io.Reader, r *intake.Request) (err error) {
 	h := &e.Head
 	e.began = time.Now()
 	if r.Decoder, err = e.protocol.decoder(h); err != nil {
@@ -161,7 +161,7 @@ func (e *exchange) describe(ctx context.Context, body io.Reader, r *intake.Reque
 	r.Backfill, r.Datadog, r.Pace = e.backfill || announcesHost(h), isDatadog(h), paceOf(h)
 	r.MayDrop, r.Anonymous = mayDrop(h), h.UserAgent == ""
 	r.Seen, r.CancelIfGone, r.IfAnswerIsLost = conntrack.MarkSeen, conntrack.CancelIfGone, conntrack.IfAnswerIsLost
-	r.Age, r.FirstAge, r.BodyRead = conntrack.Age, conntrack.FirstAge, func() { conntrack.BodyRead(ctx) }
+	r.Age, r.FirstAge, r.BodyRead = conntrack.Age, conntrack.FirstAge, conntrack.BodyRead
 	return nil
 }
 
@@ -259,7 +259,8 @@ func ipOf(address string) (string, netip.Addr) {
 	if address == "" {
 		return "", netip.Addr{}
 	}
-	if strings.Contains(address, ":") { // The error for a missing port would be allocated.
+	// The error for a missing port, or for a bare IPv6 address, would be allocated.
+	if strings.Count(address, ":") == 1 || address[0] == '[' {
 		if host, _, err := net.SplitHostPort(address); err == nil {
 			address = host
 		}

@@ -1,7 +1,6 @@
 package writeloop
 
 import (
-	"context"
 	"io"
 	"net/http"
 
@@ -12,7 +11,7 @@ import (
 
 // A Lane takes the place of the server's handler for the plain writes of a sweep. It returns nil, having changed nothing,
 // for one that the handler must serve. It must not keep head.
-type Lane func(ctx context.Context, head *rest.Head) Write
+type Lane func(ctx conntrack.Context, head *rest.Head) Write
 
 // A Write is a request that a Lane has taken.
 type Write interface {

@@ -28,6 +28,7 @@ type echoWrite struct {
 	body           []byte
 }
 
+func (w *echoWrite) Prefetch()                     {}
 func (w *echoWrite) Tenant() string                { return "shop" }
 func (w *echoWrite) Answer(to http.ResponseWriter) { fmt.Fprintf(to, "lane %s", w.body) }
 
@@ -51,11 +52,11 @@ func (w *echoWrite) Store(body io.Reader, t *convoy.Task) (paused bool) {
 func (c *crowd) openLane(arrive, resume func(*echoWrite)) *crowd {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.Lane = func(ctx context.Context, head *rest.Head) Write {
+	c.Lane = func(ctx conntrack.Context, head *rest.Head) Write {
 		if head.Tenant == "odd" {
 			return nil
 		}
-		return &echoWrite{ctx: ctx, head: *head, arrive: arrive, resume: resume}
+		return &echoWrite{ctx: &ctx, head: *head, arrive: arrive, resume: resume}
 	}
 	return c
 }

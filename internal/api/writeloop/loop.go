@@ -36,8 +36,10 @@ type loop struct {
 	// conn has the connection as its listener gave it, and what net/http had read of it.
 	conn   returnedConn
 	remote string
-	ctx    context.Context
+	ctx    conntrack.Context
 	cancel context.CancelFunc
+	// handlerCtx is ctx, with what TaskOf needs.
+	handlerCtx context.Context
 	// untilParked counts the small writes that it has yet to bring in a row.
 	untilParked int
 	// answered is when the last had its answer, by Server.now.
@@ -71,13 +73,12 @@ func (l *loop) borrowDesk() {
 	}
 	l.reader.Reset(&l.conn)
 	l.writer.Reset(&l.conn)
-	l.body.from = &l.reader
 }
 
 // returnDesk drops whatever its reader holds.
 func (l *loop) returnDesk() {
 	l.server.desks.Put(l.desk)
-	l.desk, l.body.from = nil, nil
+	l.desk = nil
 }
 
 // takeOver begins with a connection from which net/http has read the head of a request, and returns that request.
@@ -85,14 +86,15 @@ func (l *loop) takeOver(conn net.Conn, ahead *bufio.Reader, first *http.Request)
 	history := historyOf(first.Context())
 	unread, _ := ahead.Peek(ahead.Buffered())
 	l.conn, l.remote = withUnread(conn, unread, history.ctx), first.RemoteAddr
-	l.ctx, l.cancel = context.WithCancel(history.ctx)
-	l.ctx = conntrack.Shortcut(context.WithValue(l.ctx, loopKey{}, l))
-	l.body = body{broken: l.cancel, ended: func() { conntrack.Buffered(l.ctx, l.buffered) }}
+	ctx, cancel := context.WithCancel(history.ctx)
+	l.ctx, l.cancel = conntrack.Shortcut(ctx), cancel
+	l.handlerCtx = context.WithValue(&l.ctx, loopKey{}, l)
+	l.body = body{of: l}
 	if l.untilParked = writesToPark; history.mixed {
 		l.untilParked = mixedWritesToPark
 	}
 	l.state.Store(serving)
-	r := first.WithContext(l.ctx)
+	r := first.WithContext(l.handlerCtx)
 	// net/http has no more use for the request, but keeps it while attend runs, and its head may take megabytes.
 	*first = http.Request{}
 	return r
@@ -157,7 +159,7 @@ func (l *loop) buffered() int {
 // takeSmallWrite takes the next request's head from the buffer, or returns nil and leaves it there.
 func (l *loop) takeSmallWrite() *http.Request {
 	buffered, _ := l.reader.Peek(l.reader.Buffered())
-	r := (&http.Request{RemoteAddr: l.remote}).WithContext(l.ctx)
+	r := (&http.Request{RemoteAddr: l.remote}).WithContext(l.handlerCtx)
 	size, plain := l.head.parse(buffered, r)
 	if !plain || !l.server.isSmallWrite(r) {
 		return nil
@@ -224,7 +226,7 @@ func (l *loop) awaitRequest() (came, isParked bool) {
 	if idleUntil.Before(lingersUntil) { // What has woken a connection is read even if it has come after the idle timeout.
 		return l.awaitBytes(lingersUntil) == nil, false
 	}
-	if (l.untilParked == 0 || !historyOf(l.ctx).mixed) && s.hasManyLoops() {
+	if (l.untilParked == 0 || !historyOf(&l.ctx).mixed) && s.hasManyLoops() {
 		if err := l.awaitBytes(lingersUntil); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err == nil, false
 		}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
@@ -174,23 +175,20 @@ func consistsOf(s, punctuation string) bool {
 
 // A body is the part of a connection that belongs to one request.
 type body struct {
-	from *bufio.Reader
+	of   *loop
 	left int64
-	// err is why the rest cannot be read. broken is called when that is found.
-	err    error
-	broken func()
-	// ended is called when all of it has been read.
-	ended func()
+	// err is why the rest cannot be read.
+	err error
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	if b.left == 0 || b.err != nil {
 		return 0, cmp.Or(b.err, io.EOF)
 	}
-	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
+	n, err := b.of.reader.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
 	if b.left == 0 {
-		b.ended()
+		conntrack.Buffered(&b.of.ctx, b.of.buffered)
 		return n, io.EOF
 	}
 	if err == io.EOF {
@@ -198,7 +196,7 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	if err != nil {
 		b.err = err
-		b.broken()
+		b.of.cancel()
 	}
 	return n, err
 }

@@ -164,8 +164,8 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 		// Reading c.items without the lock is safe here, because no ack can arrive before the message has been sent.
 		now := fw.clock.Mono()
 		for _, item := range c.items {
-			if item.reached != nil {
-				item.age = now - *item.reached + time.Millisecond // The message rounds it down.
+			if item.hasSender {
+				item.age = now - item.reached + time.Millisecond // The message rounds it down.
 			}
 		}
 		body := appendMessage(make([]byte, 0, c.bytes+(3*len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)

@@ -136,9 +136,9 @@ type Item struct {
 
 	request *Request
 	queue   *queue
-	// reached is its request's, and age is what the last message said of that.
-	reached *time.Duration
-	age     time.Duration
+	// reached is its Sender's, if it has one, and age is what the last message said of that.
+	reached, age time.Duration
+	hasSender    bool
 	// overtaken counts the acks that have said so.
 	overtaken int
 	inDoubt   bool
@@ -147,14 +147,20 @@ type Item struct {
 // MayBeStoredTwice reports whether an earlier try may have stored the batch too.
 func (item *Item) MayBeStoredTwice() bool { return item.inDoubt }
 
+// A Sender is whoever waits for a Request. Its methods must not block.
+type Sender interface {
+	// HasGivenUp reports whether it has stopped waiting, and then Wait's context must have ended. It is called while the
+	// request is open, before batches are sent or confirmed.
+	HasGivenUp() bool
+	// Reached is when the request reached this machine, by the monotonic clock.
+	Reached() time.Duration
+}
+
 // A Request tracks the batches of one write. The caller opens it, calls Send and Wait in turn until Wait returns
 // nothing, and closes it. It is used by one goroutine, and may be opened again if Close says so.
 type Request struct {
-	// GivenUp, unless nil, reports whether the sender has stopped waiting, and then Wait's context must have ended. It is
-	// called while the request is open, before batches are sent or confirmed, and must not block.
-	GivenUp func() bool
-	// Reached, unless nil, is when the request reached this machine, by the monotonic clock.
-	Reached *time.Duration
+	// Sender is nil for a write from inside the cluster.
+	Sender Sender
 	// Task, unless nil, is the task that uses the request. It is read by Open.
 	Task *convoy.Task
 
@@ -171,15 +177,15 @@ type Request struct {
 	returned    []*Item
 	failing     *queue
 	abandoned   bool
-	// checkedAt is when GivenUp was last called.
+	// checkedAt is when its Sender was last asked.
 	checkedAt time.Duration
 }
 
 // isAbandoned reports whether the request has ended, or its sender has given up. That sender may have had its points
 // stored through another node, and deleted them since. The caller holds the Forwarder's lock.
 func (r *Request) isAbandoned(now time.Duration) bool {
-	if !r.abandoned && r.GivenUp != nil && r.checkedAt != now {
-		r.checkedAt, r.abandoned = now, r.GivenUp()
+	if !r.abandoned && r.Sender != nil && r.checkedAt != now {
+		r.checkedAt, r.abandoned = now, r.Sender.HasGivenUp()
 	}
 	return r.abandoned
 }
@@ -221,13 +227,17 @@ func (fw *Forwarder) Open(r *Request, class Class) {
 // entries of its own. Backfill never waits.
 func (r *Request) Send(items []*Item) {
 	fw := r.forwarder
+	var reached time.Duration
+	if r.Sender != nil {
+		reached = r.Sender.Reached()
+	}
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
 	immediate := r.class == Backfill || (r.sent && fw.open <= busyRequests)
 	if !immediate && !r.sent {
 		arrived, now := fw.clock.Now(), fw.clock.Mono()
-		if r.task != nil && r.Reached != nil { // It has waited for a sweep.
-			arrived = arrived.Add(*r.Reached - now)
+		if r.task != nil && r.Sender != nil { // It has waited for a sweep.
+			arrived = arrived.Add(reached - now)
 		}
 		r.immediate = fw.policy.observeRequest(arrived, now, fw.open)
 		immediate = r.immediate
@@ -235,7 +245,7 @@ func (r *Request) Send(items []*Item) {
 	r.outstanding += len(items)
 	r.sent = true
 	for _, item := range items {
-		item.request, item.reached = r, r.Reached
+		item.request, item.reached, item.hasSender = r, reached, r.Sender != nil
 		item.queue = fw.queueOf(item.Partition, r.class)
 		fw.enqueue(item, immediate)
 	}
