@@ -1,6 +1,10 @@
 package slab
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/harborlight/tidemark/internal/prefetch"
+)
 
 // A List is an array in pages. Unlike a slice it never moves as it grows, and what it frees is at once of use to any other
 // List. It takes one more step to reach an element, but that seldom misses the processor's cache of addresses.
@@ -45,7 +49,7 @@ func BytesFrom(l *List[byte], i uint32) []byte {
 func (l *List[T]) Prefetch(i uint32) {
 	if i < l.len {
 		element := l.At(i)
-		prefetch(unsafe.Pointer(element), unsafe.Sizeof(*element))
+		prefetch.Bytes(unsafe.Pointer(element), unsafe.Sizeof(*element))
 	}
 }
 
@@ -68,7 +72,7 @@ func (l *List[T]) PrefetchAll(some []uint32) {
 func (l *List[T]) PrefetchRun(first, count uint32) {
 	for end := min(first+count, l.len); first < end; {
 		element, n := l.At(first), min(end-first, l.PerPage()-first%l.PerPage())
-		prefetch(unsafe.Pointer(element), uintptr(n)*unsafe.Sizeof(*element))
+		prefetch.Bytes(unsafe.Pointer(element), uintptr(n)*unsafe.Sizeof(*element))
 		first += n
 	}
 }

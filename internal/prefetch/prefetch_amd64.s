@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(at unsafe.Pointer, bytes uintptr)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func Bytes(at unsafe.Pointer, bytes uintptr)
+TEXT ·Bytes(SB), NOSPLIT, $0-16
 	MOVQ at+0(FP), AX
 	MOVQ bytes+8(FP), BX
 	ADDQ AX, BX
