@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/prefetch"
 )
 
 const (
@@ -36,6 +38,16 @@ type Work interface {
 	// Step does the next part of it. A panic ends the program, as in a goroutine.
 	Step(*Task) Next
 }
+
+// A Prefetcher is Work whose steps would begin by waiting for memory. Before a trip takes any, it has all its tasks fetch
+// theirs together.
+type Prefetcher interface {
+	// Prefetch is called for each depth up to prefetchDepth. What it fetched at one can be read at the next without waiting.
+	Prefetch(depth int)
+}
+
+// prefetchDepth counts from the Work itself, which is at depth 0 and is fetched for it.
+const prefetchDepth = 2
 
 // Next says when a task's next step is due.
 type Next int
@@ -159,14 +171,33 @@ func (c *Convoy) start(patience time.Duration) {
 	}
 	trips := (len(c.tasks) + tasksPerTrip - 1) / tasksPerTrip
 	for tasks := range slices.Chunk(c.tasks, (len(c.tasks)+trips-1)/trips) {
-		r := &trip{tasks: tasks, ready: slices.Clone(tasks), waiting: len(tasks), began: time.Now()}
-		r.pending.Store(int64(len(tasks)))
-		r.mu.Lock() // A timer may fire at once.
-		r.alarm, r.overdue = time.AfterFunc(nap, r.endNap), time.AfterFunc(patience, r.scatter)
-		r.mu.Unlock()
-		go r.drive()
+		go travel(tasks, patience)
 	}
 	c.tasks = nil
+}
+
+// travel takes some tasks on a trip.
+func travel(tasks []*Task, patience time.Duration) {
+	prefetchFor(tasks)
+	r := &trip{tasks: tasks, ready: slices.Clone(tasks), waiting: len(tasks), began: time.Now()}
+	r.pending.Store(int64(len(tasks)))
+	r.mu.Lock() // A timer may fire at once.
+	r.alarm, r.overdue = time.AfterFunc(nap, r.endNap), time.AfterFunc(patience, r.scatter)
+	r.mu.Unlock()
+	r.drive()
+}
+
+func prefetchFor(tasks []*Task) {
+	for _, t := range tasks {
+		prefetch.Pointee(t.work)
+	}
+	for depth := 1; depth <= prefetchDepth; depth++ {
+		for _, t := range tasks {
+			if work, ok := t.work.(Prefetcher); ok {
+				work.Prefetch(depth)
+			}
+		}
+	}
 }
 
 // A trip is a part of a convoy that has started.

@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/prefetch"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
@@ -18,6 +19,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
 	if known {
 		// Many maps are keyed by the name. With one copy of it, a lookup need not fetch the key's bytes to compare them.
+		prefetch.Object(r.tenant)
 		r.Tenant = r.tenant.ID
 		in.begin(r)
 		r.seen(ctx)
@@ -107,6 +109,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 		r.noteThrottled()
 	}
 	j := in.jobs.get(expected)
+	j.prefetch()
 	j.permit = permit
 	in.borrowWorkspace(j, expected)
 	j.open(in.memory.Writes, r)

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/prefetch"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -51,6 +52,18 @@ type job struct {
 	// overLimit describes the series that the tenant's limits have kept out of its parts so far.
 	overLimit watermark.Patterns
 	reservation
+}
+
+// prefetch begins to fetch a job that was last used a flush ago, and the buffers that it will fill once it has decoded.
+func (j *job) prefetch() {
+	prefetch.Object(j)
+	prefetch.Slice(j.kept.body.Bytes())
+	prefetch.Slice(j.encoded)
+	prefetch.Slice(j.items)
+	prefetch.Slice(j.spans)
+	prefetch.Slice(j.states)
+	prefetch.Slice(j.outgoing)
+	prefetch.Slice(j.stamp)
 }
 
 // A reservation is memory from a pool. It grows on demand, since a request's size is not known until it is decoded.

@@ -1,6 +1,10 @@
 package intake
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/harborlight/tidemark/internal/prefetch"
+)
 
 // Nearly all of a small write's time is its wait for the flush, and a stack that is kept through that wait has left the
 // processor's caches by its end. So Accept can return at that one point, once the request's batches are with the forwarder,
@@ -23,6 +27,13 @@ type Pause struct {
 
 // Request returns the request, if it has paused.
 func (p *Pause) Request() (_ Request, hasPaused bool) { return p.served.Request, p.job != nil }
+
+// Prefetch begins to fetch what the second call of Accept will need.
+func (p *Pause) Prefetch() {
+	prefetch.Object(p.job)
+	prefetch.Object(p.served.tenant)
+	p.served.watch.Prefetch()
+}
 
 // hasPaused reports whether the request's first call of Accept has ended, or is ending, with ErrPaused.
 func (r *request) hasPaused() bool { return r.Pause != nil && r.Pause.job != nil }

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"runtime"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/prefetch"
 )
 
 type key struct{}
@@ -93,6 +95,12 @@ func (c *Context) Value(k any) any {
 		return c.conn
 	}
 	return c.Context.Value(k)
+}
+
+// Prefetch begins to fetch the connection, and what says whether the context has ended.
+func (c *Context) Prefetch() {
+	prefetch.Object(c.conn)
+	prefetch.Pointee(c.Context)
 }
 
 func unwrap(accepted net.Conn) *conn {

@@ -57,3 +57,5 @@ func (w *laneWrite) Store(body io.Reader, t *convoy.Task) (paused bool) {
 }
 
 func (w *laneWrite) Answer(to http.ResponseWriter) { w.protocol.answer(to, &w.exchange) }
+
+func (w *laneWrite) Prefetch() { w.pause.Prefetch() }

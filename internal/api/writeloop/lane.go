@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/convoy"
+	"github.com/harborlight/tidemark/internal/prefetch"
 )
 
 // A Lane takes the place of the server's handler for the plain writes of a sweep. It returns nil, having changed nothing,
@@ -20,6 +21,8 @@ type Write interface {
 	// Store reads the body and stores it. Once, when it has read all of it, it may report a pause. It is called again
 	// when the task has been woken.
 	Store(body io.Reader, t *convoy.Task) (paused bool)
+	// Prefetch is as in convoy.Prefetcher, for what the Write refers to.
+	Prefetch()
 	// Answer follows the last call of Store.
 	Answer(http.ResponseWriter)
 }
@@ -38,6 +41,17 @@ func (l *loop) Step(t *convoy.Task) (next convoy.Next) {
 	}()
 	l.task, l.usable = t, false
 	return l.stage(l)
+}
+
+// Prefetch implements convoy.Prefetcher.
+func (l *loop) Prefetch(depth int) {
+	if depth == 1 {
+		prefetch.Pointee(l.conn.Conn)
+		prefetch.Pointee(l.write)
+		l.ctx.Prefetch()
+	} else if l.write != nil {
+		l.write.Prefetch()
+	}
 }
 
 // read takes from the kernel what has come. Whatever is no small write is left to the connection's goroutine.

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/convoy"
+	"github.com/harborlight/tidemark/internal/prefetch"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -73,6 +74,7 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 	}
 	loading := map[route]*call{}
 	for _, q := range ready {
+		q.prefetch()
 		items := q.takeSendable(now)
 		if len(q.items) > 0 {
 			fw.schedule(q, false)
@@ -110,6 +112,19 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 	if onTimer {
 		fw.policy.endFlush(leaders, now)
 		fw.pace.Store(new(fw.policy.pace(now)))
+	}
+}
+
+// prefetch begins to fetch what takeSendable will need of each item, one step away from the queue at a time.
+func (q *queue) prefetch() {
+	if q.failures > 0 { // The items may be thousands, and wait.
+		return
+	}
+	for _, item := range q.items {
+		prefetch.Object(item)
+	}
+	for _, item := range q.items {
+		prefetch.Object(item.request)
 	}
 }
 
