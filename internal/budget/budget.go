@@ -68,7 +68,7 @@ func (b *Budget) used() int64 { return b.limit - b.left() }
 
 // newPool returns a Pool that has a portion of the memory, which it never takes to be less than floor.
 func (b *Budget) newPool(portion Portion, floor int64) *Pool {
-	return &Pool{budget: b, portion: portion, floor: floor, size: portion.Of(b.limit), held: map[Holder]int64{}}
+	return &Pool{budget: b, portion: portion, floor: floor, size: portion.Of(b.limit), live: map[string]int64{}, backfills: map[string]int64{}}
 }
 
 // A Pool is the memory for one use.
@@ -82,7 +82,8 @@ type Pool struct {
 	shared   int64 // held by all tenants
 	backfill int64 // the part of shared that is backfill
 	reserved int64 // held by leases of a reserve
-	held     map[Holder]int64
+	// live and backfills have what each tenant holds. A key that is only a string takes half the time of a Holder.
+	live, backfills map[string]int64
 }
 
 // A Holder has one share of a Pool. A tenant's backfill is counted apart, so that it cannot crowd out its live data,
@@ -122,14 +123,23 @@ func (p *Pool) Give(h Holder, n int64) {
 	p.give(h, n)
 }
 
+// like returns what the holders of h's kind have.
+func (p *Pool) like(h Holder) map[string]int64 {
+	if h.Backfill {
+		return p.backfills
+	}
+	return p.live
+}
+
 // available is how much more a holder may have if the Pool is of the given size.
 func (p *Pool) available(h Holder, size int64) int64 {
-	others := p.shared - p.held[h]
+	held := p.like(h)[h.Tenant]
+	others := p.shared - held
 	if !h.Backfill {
 		// The Pool may have shrunk since backfill took its half, and mostly does so because of that backfill.
 		others -= max(0, p.backfill-size/2)
 	}
-	return Share(size, others) - p.held[h]
+	return Share(size, others) - held
 }
 
 func (p *Pool) take(h Holder, n int64) bool {
@@ -142,7 +152,7 @@ func (p *Pool) take(h Holder, n int64) bool {
 		}
 		p.backfill += n
 	}
-	p.held[h] += n
+	p.like(h)[h.Tenant] += n
 	p.shared += n
 	return true
 }
@@ -152,8 +162,9 @@ func (p *Pool) give(h Holder, n int64) {
 		p.backfill -= n
 	}
 	p.shared -= n
-	p.held[h] -= n
-	if p.held[h] == 0 {
-		delete(p.held, h)
+	if held := p.like(h); held[h.Tenant] == n {
+		delete(held, h.Tenant)
+	} else {
+		held[h.Tenant] -= n
 	}
 }

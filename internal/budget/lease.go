@@ -137,7 +137,7 @@ func (p *Pool) share(l *Lease, n int64) error {
 	if p.take(l.holder, n) {
 		return nil
 	}
-	held := p.held[l.holder]
+	held := p.like(l.holder)[l.holder.Tenant]
 	if n <= p.available(l.holder, p.size) && p.budget.free()+p.shared < p.Most() {
 		return nodeIsFull()
 	}

@@ -62,8 +62,10 @@ func (a *account) advance(now time.Duration, pressure float64) {
 	if elapsed <= 0 {
 		return
 	}
-	a.recent *= math.Exp(-elapsed / recentPeriod.Seconds())
-	a.usual *= math.Exp(-elapsed * a.learning / usualPeriod.Seconds())
+	if a.usage != (usage{}) {
+		a.recent *= math.Exp(-elapsed / recentPeriod.Seconds())
+		a.usual *= math.Exp(-elapsed * a.learning / usualPeriod.Seconds())
+	}
 	a.debt = max(0, a.debt-elapsed*a.rate)
 }
 

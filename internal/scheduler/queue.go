@@ -189,6 +189,9 @@ func (q *Queue) TryAcquire(c Claim) (Permit, bool) {
 // Overloaded reports whether a claim of the flow would very likely be refused, so that nothing need be spent on it.
 // That is so if too many wait, or if the first of them has used up nine tenths of its time, or if the queue stands.
 func (q *Queue) Overloaded(key Flow) bool {
+	if _, waiting := q.Load(); waiting == 0 {
+		return false
+	}
 	q.lock()
 	defer q.mu.Unlock()
 	f := q.flows[key]

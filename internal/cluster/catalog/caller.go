@@ -10,6 +10,9 @@ func (c *Catalog) Generation(id string) uint64 {
 }
 
 func (s *state) generation(id string) uint64 {
+	if t := s.tenants[id]; t != nil { // A write is about to need it, and has no other use for the record.
+		return max(t.Generation, s.Deleted[id].Version)
+	}
 	return max(s.Tenants[id].Generation, s.Deleted[id].Version)
 }
 

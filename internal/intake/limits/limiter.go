@@ -61,7 +61,10 @@ type Limiter struct {
 	unresponsive func(rpc.NodeID) bool
 	unknown      func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
 	failed       failedNodes
-	tenants      sync.Map // of *tenantState, by tenant
+
+	// A sync.Map is a tree, in which one of 30,000 tenants is eight misses of the cache away.
+	mu      sync.RWMutex
+	tenants map[string]*tenantState
 }
 
 // A tenantState is one intake's view of one tenant.
@@ -84,7 +87,7 @@ type tenantState struct {
 func NewLimiter(cfg Config) *Limiter {
 	l := &Limiter{
 		network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, unresponsive: cfg.Unresponsive,
-		unknown: cfg.Unknown, owner: newQuotaOwner(cfg),
+		unknown: cfg.Unknown, owner: newQuotaOwner(cfg), tenants: map[string]*tenantState{},
 	}
 	l.network.Handle(methodKnown, l.serveKnown)
 	return l
@@ -105,11 +108,18 @@ func (l *Limiter) Run(ctx context.Context) error {
 }
 
 func (l *Limiter) stateOf(id string) *tenantState {
-	found, ok := l.tenants.Load(id)
-	if !ok {
-		found, _ = l.tenants.LoadOrStore(id, &tenantState{})
+	l.mu.RLock()
+	state := l.tenants[id]
+	l.mu.RUnlock()
+	if state != nil {
+		return state
 	}
-	return found.(*tenantState)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.tenants[id] == nil {
+		l.tenants[id] = &tenantState{}
+	}
+	return l.tenants[id]
 }
 
 // Exhausted refuses a tenant that has no points or bytes to spare, so that its request need not be decoded.
