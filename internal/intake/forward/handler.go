@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
@@ -117,6 +118,36 @@ type reply struct {
 	response  []byte
 	sentAhead int // how many bytes of response have been sent as progress
 	waiting   int // proposals that have not ended
+	// spent has the batches that have ended, and whose memory the handler is to give back, unless it has left.
+	spent [][]admittedBatch
+	left  bool
+}
+
+// leaveToHandler spares the ended batches of an entry a goroutine of their own, or reports false. Others may be waiting
+// for the room that new series take, so that is never left.
+func (r *reply) leaveToHandler(batches []admittedBatch) bool {
+	for i := range batches {
+		if batches[i].newSeries > 0 {
+			return false
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.left {
+		r.spent = append(r.spent, batches)
+	}
+	return !r.left
+}
+
+// releaseSpent is called by the handler whenever it wakes, and as it leaves.
+func (h *AppendHandler) releaseSpent(r *reply, leaving bool) {
+	r.mu.Lock()
+	spent := r.spent
+	r.spent, r.left = nil, leaving
+	r.mu.Unlock()
+	for _, batches := range spent {
+		h.release(batches)
+	}
 }
 
 func (r *reply) add(position int, ack Ack) {
@@ -127,6 +158,7 @@ func (r *reply) add(position int, ack Ack) {
 
 // serve handles one message from a Forwarder, and returns when every batch in it has an ack.
 func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
+	convoy.GrowStack()
 	var m message
 	if err := m.decode(body); err != nil {
 		return nil, err
@@ -153,8 +185,10 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 func (h *AppendHandler) awaitAcks(ctx context.Context, r *reply) ([]byte, error) {
 	timer := time.NewTimer(progressEvery)
 	defer timer.Stop()
+	defer h.releaseSpent(r, true)
 	var delaying, sendNow bool
 	for {
+		h.releaseSpent(r, false)
 		r.mu.Lock()
 		response := r.response
 		unsent := r.response[r.sentAhead:]
@@ -367,7 +401,9 @@ func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Repl
 			_, found := slices.BinarySearchFunc(unread, t, func(a, b admittedBatch) int { return a.position - b.position })
 			return found
 		})
-		go h.release(accepted)
+		if !r.leaveToHandler(accepted) {
+			go h.release(accepted)
+		}
 	}
 	h.workOn(accepted, r, func() { replica.ProposeWriteIn(period, r.via, batches, done) })
 }
