@@ -17,6 +17,9 @@ const (
 
 	// A crowded node reads its requests every sweepInterval, of which each flush interval is a multiple, and sweepLead early.
 	sweepInterval, sweepLead = flushInterval / 2, 3 * time.Millisecond
+	// It halves that interval until a sweep brings requestsPerSweep at most, or it has reached leastSweepInterval. A larger
+	// sweep would be served on several cores, and each lock and map of the intake would move between those for each request.
+	requestsPerSweep, leastSweepInterval = 32, sweepInterval / 8
 	// With Config.Prompt, it flushes every promptInterval, and sweeps promptLead before each flush.
 	promptInterval, promptLead = time.Second / 64, 2 * time.Millisecond
 
@@ -70,6 +73,7 @@ type batchPolicy struct {
 
 	// byRate is the interval that the rate of requests called for in the last second.
 	byRate   time.Duration
+	rate     float64
 	requests int
 	since    time.Duration
 
@@ -155,9 +159,9 @@ func (p *batchPolicy) endFlush(to []rpc.NodeID, mono time.Duration) {
 // untilFlush returns the time from now to the next flush. Once a second it also chooses the interval.
 func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Duration {
 	if span := mono - p.since; span >= time.Second {
-		rate := float64(p.requests) / span.Seconds()
+		p.rate = float64(p.requests) / span.Seconds()
 		// The interval shortens again only once the rate is a fifth below the threshold.
-		p.byRate = min(max(p.byRate, intervalFor(rate)), intervalFor(rate*1.25))
+		p.byRate = min(max(p.byRate, intervalFor(p.rate)), intervalFor(p.rate*1.25))
 		p.requests = 0
 		p.since = mono
 	}
@@ -180,7 +184,11 @@ func (p *batchPolicy) pace(mono time.Duration) pace {
 	case p.interval(mono) == promptInterval:
 		return pace{mono + time.Second, promptInterval, promptLead}
 	}
-	return pace{mono + time.Second, sweepInterval, sweepLead}
+	interval := sweepInterval
+	for interval > leastSweepInterval && p.rate*interval.Seconds() > requestsPerSweep {
+		interval /= 2
+	}
+	return pace{mono + time.Second, interval, sweepLead}
 }
 
 // untilSweep returns the time from now to the next sweep.
