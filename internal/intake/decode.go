@@ -45,8 +45,11 @@ func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *
 	}
 	defer decoding.End()
 	expected := body.Expected(r.Encoding)
-	decompressor := in.decompressors.get(expected)
-	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
+	// Few decompress at a time, so all but large requests share a pool. A buffer that outgrew the pool of its request's
+	// expected size would be lost to the next such request.
+	const shared = 1 << 20
+	decompressor := in.decompressors.get(max(expected, shared))
+	defer func() { in.decompressors.put(decompressor, max(decompressor.Size()/2, shared)) }()
 	j.largest = max(j.largest, expected)
 	plain, err := decompressor.Decompress(body, r.Encoding, j.reserve)
 	if err != nil {
