@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
-	"github.com/harborlight/tidemark/internal/prefetch"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
@@ -19,7 +18,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
 	if known {
 		// Many maps are keyed by the name. With one copy of it, a lookup need not fetch the key's bytes to compare them.
-		prefetch.Object(r.tenant)
+		r.tenant.Prefetch()
 		r.Tenant = r.tenant.ID
 		in.begin(r)
 		r.seen(ctx)
@@ -94,7 +93,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 	r.reached, r.deadline = min(r.reached, r.queued-age), r.queued+timeLeft(age)
 	ctx, cancel := in.boundQueueing(ctx, r)
 	defer cancel()
-	permit, err := in.scheduler.AdmitWrite(ctx, r.Tenant, r.Backfill, estimate)
+	permit, err := in.scheduler.AdmitWrite(ctx, r.tenant.Writer(r.Backfill), estimate)
 	if err != nil {
 		return nil, in.overloaded(r)
 	}

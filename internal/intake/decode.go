@@ -39,7 +39,7 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 
 // decompress waits for a processor, for so long at most, and keeps it until use has dealt with the decompressed body.
 func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *request, wait time.Duration, use func(plain []byte) error) error {
-	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, wait)
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.tenant.Writer(r.Backfill), wait)
 	if err != nil {
 		return in.overloaded(r)
 	}
@@ -60,7 +60,7 @@ func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *
 
 // decodeNextPart waits for a processor, and replaces the series in the job's builder by the request's next ones.
 func (in *Intake) decodeNextPart(ctx context.Context, j *job, r *request) error {
-	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, r.deadline-in.clock.Mono())
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.tenant.Writer(r.Backfill), r.deadline-in.clock.Mono())
 	if err != nil {
 		return in.overloaded(r)
 	}

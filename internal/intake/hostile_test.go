@@ -85,7 +85,7 @@ func TestARefusalIsKeptBackWhileTooManySendersAreDueBack(t *testing.T) {
 			c.machine.saturated.Store(true)
 			s := c.nodes[0].scheduler
 			for range 10 {
-				go func() { _, _ = s.AdmitWrite(t.Context(), "team", false, memory) }()
+				go func() { _, _ = s.AdmitWrite(t.Context(), scheduler.Writer{Tenant: "team"}, memory) }()
 			}
 			time.Sleep(scheduler.MaxWriteWait - 100*time.Millisecond)
 			for s.BookRetry() < booked {
@@ -103,7 +103,7 @@ func TestARefusalIsNotKeptBackFromASenderThatHasWaitedInTheKernel(t *testing.T) 
 			c.machine.saturated.Store(true)
 			s := c.nodes[0].scheduler
 			for range 10 {
-				go func() { _, _ = s.AdmitWrite(t.Context(), "team", false, memory) }()
+				go func() { _, _ = s.AdmitWrite(t.Context(), scheduler.Writer{Tenant: "team"}, memory) }()
 			}
 			time.Sleep(scheduler.MaxWriteWait - 100*time.Millisecond)
 			for s.BookRetry() < 15*time.Second {

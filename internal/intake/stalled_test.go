@@ -113,7 +113,7 @@ func TestAWriteWhoseSenderLeftTheQueueIsNotDecoded(t *testing.T) {
 		c.configure("team", func(*tenant.Settings) {})
 		var permits []scheduler.Permit
 		for range 2 {
-			permit, err := c.nodes[0].scheduler.AdmitWrite(t.Context(), "team", false, memory)
+			permit, err := c.nodes[0].scheduler.AdmitWrite(t.Context(), scheduler.Writer{Tenant: "team"}, memory)
 			require.NoError(t, err)
 			permits = append(permits, permit)
 		}

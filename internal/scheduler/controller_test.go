@@ -79,7 +79,7 @@ func (m *model) do(ctx context.Context, s *scheduler.Scheduler, c scheduler.Clas
 	switch c {
 	case scheduler.LiveWrite:
 		var permit scheduler.Permit
-		permit, err = s.AdmitWrite(ctx, tenant, false, modelWriteBytes)
+		permit, err = s.AdmitWrite(ctx, scheduler.Writer{Tenant: tenant}, modelWriteBytes)
 		leave = permit.Release
 	case scheduler.Dashboard:
 		leave, err = s.AdmitQuery(ctx, tenant)

@@ -42,7 +42,8 @@ func (q *Queue) lock() {
 			if f.lastUsual > seldom {
 				keptFor = usualRememberedFor
 			}
-			return f.held == 0 && len(f.waiters) == 0 && q.now-f.updated > keptFor
+			f.pruned = f.held == 0 && len(f.waiters) == 0 && q.now-f.updated > keptFor
+			return f.pruned
 		})
 	}
 }
@@ -50,7 +51,7 @@ func (q *Queue) lock() {
 func (q *Queue) flowOf(key Flow) *flow {
 	f := q.flows[key]
 	if f == nil {
-		f = &flow{Flow: key, class: &q.foreground, position: -1}
+		f = &flow{Flow: key, queue: q, class: &q.foreground, position: -1}
 		if key.Background {
 			f.class = &q.background
 		}

@@ -74,7 +74,7 @@ func TestOnlyAFloodIsRefusedForItsQueueAndWithinTwoSeconds(t *testing.T) {
 			began, err := time.Now(), scheduler.ErrFull
 			var permit scheduler.Permit
 			if !n.Writes().Overloaded(scheduler.Flow{Tenant: tenant}) {
-				permit, err = n.AdmitWrite(n.ctx, tenant, false, bytes)
+				permit, err = n.AdmitWrite(n.ctx, scheduler.Writer{Tenant: tenant}, bytes)
 			}
 			if err != nil {
 				mu.Lock()

@@ -71,6 +71,8 @@ type Claim struct {
 	rank uint64
 	// shareOfSeries is the fraction of the node's series that are the tenant's, for a dashboard's turn.
 	shareOfSeries float64
+	// memo may be nil. See flowFor.
+	memo *atomic.Pointer[flow]
 }
 
 // A Queue holds work back until there is room for it, and is fair between tenants. It is safe for concurrent use.
@@ -131,6 +133,9 @@ type flow struct {
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.
 	position int
 	priority float64
+	// pruned says that its queue has forgotten it.
+	queue  *Queue
+	pruned bool
 }
 
 type waiter struct {
@@ -251,7 +256,7 @@ func (p Permit) exchange(ctx context.Context, correction time.Duration, c Claim)
 }
 
 func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
-	f := q.flowOf(c.Flow)
+	f := q.flowFor(&c)
 	if permit, ok := q.try(f, &c); ok {
 		q.mu.Unlock()
 		return permit, nil

@@ -35,7 +35,7 @@ func offerOf(t *testing.T, s *scheduler.Scheduler, perSecond int, length time.Du
 			tenant := tenantOf(i)
 			o := outcome{at: time.Since(began), tenant: tenant}
 			if !s.Writes().Overloaded(scheduler.Flow{Tenant: tenant}) {
-				if permit, err := s.AdmitWrite(t.Context(), tenant, false, writeBytes); err == nil {
+				if permit, err := s.AdmitWrite(t.Context(), scheduler.Writer{Tenant: tenant}, writeBytes); err == nil {
 					o.stored = true
 					time.AfterFunc(time.Second/2, permit.Release)
 				}

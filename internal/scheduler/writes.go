@@ -32,9 +32,10 @@ const (
 
 // AdmitWrite waits until a write that will hold so many bytes may be decoded and stored. The permit is released when
 // the write has its answer.
-func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool, bytes int) (Permit, error) {
+func (s *Scheduler) AdmitWrite(ctx context.Context, w Writer, bytes int) (Permit, error) {
+	memo, _ := w.memos()
 	return s.writes.Acquire(ctx, Claim{
-		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait,
+		Flow: w.flow(), memo: memo, Size: int64(bytes), MaxWait: MaxWriteWait,
 		cost: costPerWrite + time.Duration(bytes)*costPerByte,
 	})
 }
@@ -44,9 +45,10 @@ func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool
 // Nothing tells beforehand how long decoding will take, and it cannot pause. Go gives every goroutine the same share of the
 // processors, so hundreds that decode at once would leave almost none to heartbeats and the logs. So one tenant decodes one
 // request for each core, all tenants together twice that, and the tenant whose decoding has lately taken least goes first.
-func (s *Scheduler) BeginDecoding(ctx context.Context, tenant string, backfill bool, maxWait time.Duration) (Decoding, error) {
+func (s *Scheduler) BeginDecoding(ctx context.Context, w Writer, maxWait time.Duration) (Decoding, error) {
+	_, memo := w.memos()
 	permit, err := s.decoding.Acquire(ctx, Claim{
-		Flow: Flow{Tenant: tenant, Background: backfill}, Limit: int64(s.Cores()), cost: costPerWrite,
+		Flow: w.flow(), memo: memo, Limit: int64(s.Cores()), cost: costPerWrite,
 		// The writes that wait here have been admitted already, so one tenant may have the whole queue.
 		MaxWait: max(maxWait, turnLength), MaxWaiting: maxWaiting,
 	})

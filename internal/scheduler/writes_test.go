@@ -67,7 +67,7 @@ func (m *mill) run(ticks int, loads ...load) {
 			for range l.requests {
 				go func(j job) {
 					var err error
-					j.Permit, err = m.AdmitWrite(m.ctx, l.tenant, l.backfill, l.bytes)
+					j.Permit, err = m.AdmitWrite(m.ctx, scheduler.Writer{Tenant: l.tenant, Backfill: l.backfill}, l.bytes)
 					if err == nil {
 						m.entered <- j
 					}
@@ -369,7 +369,7 @@ func TestOnlyAFewWritesDecodeAtOnceAndNoTenantHasAllThePlaces(t *testing.T) {
 		var decoding atomic.Int64
 		for range 400 {
 			go func() {
-				if d, err := n.BeginDecoding(n.ctx, "flood", false, scheduler.MaxWriteWait); err == nil {
+				if d, err := n.BeginDecoding(n.ctx, scheduler.Writer{Tenant: "flood"}, scheduler.MaxWriteWait); err == nil {
 					decoding.Add(1)
 					time.Sleep(time.Second)
 					d.End()
@@ -379,7 +379,7 @@ func TestOnlyAFewWritesDecodeAtOnceAndNoTenantHasAllThePlaces(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 2, decoding.Load())
 		began := time.Now()
-		d, err := n.BeginDecoding(n.ctx, "honest", false, scheduler.MaxWriteWait)
+		d, err := n.BeginDecoding(n.ctx, scheduler.Writer{Tenant: "honest"}, scheduler.MaxWriteWait)
 		require.NoError(t, err)
 		d.End()
 		require.Zero(t, time.Since(began))

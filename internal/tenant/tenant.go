@@ -51,6 +51,8 @@ type Tenant struct {
 	Losses []Loss
 	// RestoredThrough is the time of the latest recovery after which the points that were set aside have been restored.
 	RestoredThrough int64
+	// Local may be nil. It is the one part that changes, and the copies of a Tenant share it.
+	Local *Local `json:"-"`
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

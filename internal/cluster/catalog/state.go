@@ -293,7 +293,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 		Samplings: r.Samplings, Awaiting: r.Awaiting,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, TagKeys: r.TagKeys, Deletions: r.Deletions,
-		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough,
+		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough, Local: new(tenant.Local),
 	}
 	return nil
 }

@@ -62,13 +62,14 @@ type Limiter struct {
 	unknown      func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
 	failed       failedNodes
 
-	// A sync.Map is a tree, in which one of 30,000 tenants is eight misses of the cache away.
 	mu      sync.RWMutex
 	tenants map[string]*tenantState
 }
 
 // A tenantState is one intake's view of one tenant.
 type tenantState struct {
+	limiter *Limiter
+
 	mu         sync.Mutex
 	points     bucket
 	unreported int
@@ -107,7 +108,19 @@ func (l *Limiter) Run(ctx context.Context) error {
 	}
 }
 
-func (l *Limiter) stateOf(id string) *tenantState {
+func (l *Limiter) stateOf(t *tenant.Tenant) *tenantState {
+	if t.Local == nil {
+		return l.stateByName(t.ID)
+	}
+	state, _ := t.Local.Limits.Load().(*tenantState)
+	if state == nil || state.limiter != l {
+		state = l.stateByName(t.ID)
+		t.Local.Limits.Store(state)
+	}
+	return state
+}
+
+func (l *Limiter) stateByName(id string) *tenantState {
 	l.mu.RLock()
 	state := l.tenants[id]
 	l.mu.RUnlock()
@@ -117,7 +130,7 @@ func (l *Limiter) stateOf(id string) *tenantState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.tenants[id] == nil {
-		l.tenants[id] = &tenantState{}
+		l.tenants[id] = &tenantState{limiter: l}
 	}
 	return l.tenants[id]
 }
@@ -132,7 +145,7 @@ func (l *Limiter) Exhausted(t *tenant.Tenant, backfill bool) *Refusal {
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	state := l.stateOf(t.ID)
+	state := l.stateOf(t)
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	state.points.fill(t.Settings.MaxPointsPerSecond, l.clock.Mono())
@@ -144,7 +157,7 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	state := l.stateOf(t.ID)
+	state := l.stateOf(t)
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	now := l.clock.Mono()
@@ -183,7 +196,7 @@ func (state *tenantState) afford(t *tenant.Tenant, points int, backfill bool) *R
 // TarpitDelay returns how long to keep a refusal from a sender whose body had so many bytes.
 // It is zero unless the tenant is refused so often that its retries would become a load of their own.
 func (l *Limiter) TarpitDelay(tenant string, bytes int64) time.Duration {
-	state := l.stateOf(tenant)
+	state := l.stateByName(tenant)
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	state.refusals.fill(refusalsPerSecond, l.clock.Mono())
@@ -220,7 +233,7 @@ func (l *Limiter) seriesWithinLimits(ctx context.Context, t *tenant.Tenant, fres
 	if c.maxSeries == 0 && c.seriesRate == 0 {
 		return nil, nil
 	}
-	state := l.stateOf(t.ID)
+	state := l.stateOf(t)
 	now := l.clock.Mono()
 	state.mu.Lock()
 	state.growing.age(now)
