@@ -132,6 +132,8 @@ type Progress func(of int)
 type Options struct {
 	// SecretsKey is the text of one that takes the place of the cluster's, as for a backup that is handed to its tenant.
 	SecretsKey string
+	// PlainSecrets has secrets stored unencrypted if there is no key.
+	PlainSecrets bool
 	// Tenant leaves out all other tenants.
 	Tenant string
 	// Since is the name of a backup beside the new one, and leaves out the blocks that it has.
@@ -150,16 +152,16 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 	case o.Tenant != "" && o.Since != "":
 		err = errors.New("a backup of one tenant cannot be incremental")
 	case o.Tenant != "":
-		err = m.takeTenant(ctx, from, to, progress)
+		err = m.takeTenant(ctx, from, to, o, progress)
 	default:
-		err = m.takeAll(ctx, from, to, o.Since, progress)
+		err = m.takeAll(ctx, from, to, o, progress)
 	}
 	m.Catalog.Baselines = nil // They say nothing to a restore from this backup, and name every tenant.
 	if err == nil {
 		err = m.takeSilences(ctx, from)
 	}
 	if err == nil {
-		err = m.protectSecrets(ctx, from, o.SecretsKey)
+		err = m.protectSecrets(ctx, from, o)
 	}
 	if err != nil {
 		return m, err
@@ -168,12 +170,15 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 	return m, m.save(ctx, to)
 }
 
-func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, since string, progress Progress) error {
-	earlier, err := loadEarlier(ctx, to, since)
+func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, o Options, progress Progress) error {
+	earlier, err := loadEarlier(ctx, to, o.Since)
 	if err != nil {
 		return err
 	}
 	if err := m.takeCatalog(ctx, from); err != nil {
+		return err
+	}
+	if err := m.checkSecrecy(ctx, from, o); err != nil {
 		return err
 	}
 	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {
@@ -216,13 +221,16 @@ func (m *Manifest) catalogNow(ctx context.Context, from client.Cluster) (now cat
 	return now, err
 }
 
-func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
+func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store, o Options, progress Progress) error {
 	// The catalog comes first, since it says which partitions to read.
 	if err := m.takeCatalog(ctx, from); err != nil {
 		return err
 	}
 	t, err := m.keepOnlyTenant()
 	if err != nil {
+		return err
+	}
+	if err := m.checkSecrecy(ctx, from, o); err != nil {
 		return err
 	}
 	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {

@@ -31,8 +31,8 @@ type CatalogSaver struct {
 	Status func() multiraft.Status
 	// MayWrite fails while the node may belong to a copy of the cluster. The original would take such a save for its own lost future.
 	MayWrite func() error
-	// SecretsKey returns the node's.
-	SecretsKey func() SecretsKey
+	// Secrecy returns the node's.
+	Secrecy func() Secrecy
 	// Ago and Now are those of heartbeat.NodeTime.
 	Ago    func(time.Duration) int64
 	Now    func() time.Time
@@ -42,8 +42,9 @@ type CatalogSaver struct {
 // A savedCatalog describes the copy in the bucket.
 type savedCatalog struct {
 	// version is that up to which nothing is left to save.
-	version uint64
-	marks   []uint64
+	version      uint64
+	marks        []uint64
+	lacksSecrets bool
 }
 
 // Run works until ctx ends.
@@ -100,11 +101,14 @@ func (s CatalogSaver) save(ctx context.Context, life, mark uint64, last savedCat
 		return saved, err
 	}
 	// The mark is a change too, but no reason for another save.
-	saved = savedCatalog{snapshot.Version + 1, []uint64{mark}}
+	saved = savedCatalog{version: snapshot.Version + 1, marks: []uint64{mark}}
 	snapshot.SaveMarks, snapshot.Baselines = saved.marks, nil
 	m := Manifest{Format: formatVersion, Began: began, Catalog: snapshot, RetainedFrom: described.RetainedFrom}
-	if err := m.encryptSecrets(s.SecretsKey()); err != nil {
+	if err := s.Secrecy().apply(&m); err != nil {
 		return saved, err
+	}
+	if saved.lacksSecrets = m.Secrets.areLeftOut(); saved.lacksSecrets && !last.lacksSecrets {
+		s.Logger.Warn("a restore from the bucket would lack pagers", "why", errPlain)
 	}
 	data, err := json.Marshal(m)
 	if err != nil {
@@ -138,7 +142,7 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 	if err != nil {
 		return nil, err
 	}
-	saved.decryptSecrets(s.SecretsKey())
+	saved.decryptSecrets(s.Secrecy().Key)
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return nil, err
 	}
@@ -148,6 +152,9 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 		return nil, err
 	}
 	now, err := decodeManifest(replacement)
+	if err == nil && saved.Secrets.areLeftOut() {
+		err = now.encryptSecrets(nil)
+	}
 	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
 		return saved.Catalog.SaveMarks, err
 	}

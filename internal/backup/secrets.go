@@ -28,6 +28,20 @@ const (
 // A SecretsKey is for AES-256-GCM. It is empty for a cluster that has neither --secrets-key nor --admin-token.
 type SecretsKey []byte
 
+// Secrecy is what a node's flags say of secrets.
+type Secrecy struct {
+	Key SecretsKey `json:"key,omitempty"`
+	// MayBePlain has them stored unencrypted if there is no key.
+	MayBePlain bool `json:"may_be_plain,omitempty"`
+}
+
+func (s Secrecy) apply(m *Manifest) error {
+	if len(s.Key) == 0 && s.MayBePlain {
+		return nil
+	}
+	return m.encryptSecrets(s.Key)
+}
+
 // KeyOf derives one from either. That is slow, so that a backup is of little use for guessing the admin token.
 func KeyOf(text string) SecretsKey {
 	const iterations, keyBytes = 600_000, 32
@@ -59,9 +73,16 @@ type secrets struct {
 	URLs map[string]json.RawMessage `json:"alertmanager_urls,omitempty"`
 }
 
-// encryptSecrets does nothing without a key, or while the last release may have to read the manifest.
+// errPlain is the refusal to write secrets unencrypted.
+var errPlain = errors.New("the cluster has neither --secrets-key nor --admin-token with which to encrypt its pagers and " +
+	"alertmanager_urls; give the nodes or tidemark backup a --secrets-key, or --plain-secrets to store those unencrypted")
+
+// areLeftOut reports whether there was no key, so that only the names of the tenants have been kept.
+func (e *Encrypted) areLeftOut() bool { return e != nil && len(e.Data) == 0 }
+
+// encryptSecrets leaves them out if there is no key. It does nothing while the last release may have to read the manifest.
 func (m *Manifest) encryptSecrets(key SecretsKey) error {
-	if len(key) == 0 || m.Catalog.Versions.Current.WritesV10() {
+	if m.Catalog.Versions.Current.WritesV10() {
 		return nil
 	}
 	s := secrets{Pagers: m.Catalog.Pagers, URLs: map[string]json.RawMessage{}}
@@ -78,13 +99,16 @@ func (m *Manifest) encryptSecrets(key SecretsKey) error {
 		return nil
 	}
 	slices.Sort(tenants)
+	if m.Secrets = (&Encrypted{Tenants: slices.Compact(tenants)}); len(key) == 0 {
+		return nil
+	}
 	plain, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
 	aead, err := key.cipher()
 	if err == nil {
-		m.Secrets = &Encrypted{Tenants: slices.Compact(tenants), Data: aead.Seal(nil, nil, plain, nil)}
+		m.Secrets.Data = aead.Seal(nil, nil, plain, nil)
 	}
 	return err
 }
@@ -118,18 +142,32 @@ func (m *Manifest) editOverrides(edit func(id string, _ tenant.Overrides) tenant
 	}
 }
 
-// protectSecrets encrypts a backup's secrets with the key of some text, or else with its cluster's.
-func (m *Manifest) protectSecrets(ctx context.Context, from client.Cluster, text string) error {
+// protectSecrets encrypts a backup's secrets with the operator's key, or else with its cluster's. Without either it fails,
+// unless the operator or the node allows plain ones.
+func (m *Manifest) protectSecrets(ctx context.Context, from client.Cluster, o Options) error {
 	if m.Catalog.Versions.Current.WritesV10() {
 		return nil // The node may be of the last release, which has no key.
 	}
-	key := KeyOf(text)
-	if key == nil {
-		if err := get(ctx, from, secretsKeyPath, &key); err != nil {
+	how := Secrecy{Key: KeyOf(o.SecretsKey)}
+	if how.Key == nil {
+		if err := get(ctx, from, secretsKeyPath, &how); err != nil {
 			return err
 		}
 	}
-	return m.encryptSecrets(key)
+	how.MayBePlain = how.MayBePlain || o.PlainSecrets
+	if err := how.apply(m); err != nil || !m.Secrets.areLeftOut() {
+		return err
+	}
+	return errPlain
+}
+
+// checkSecrecy fails as protectSecrets will, so that no partition is copied in vain.
+func (m Manifest) checkSecrecy(ctx context.Context, from client.Cluster, o Options) error {
+	if o.SecretsKey != "" || o.PlainSecrets {
+		return nil
+	}
+	m.Catalog.Tenants = maps.Clone(m.Catalog.Tenants)
+	return m.protectSecrets(ctx, from, o)
 }
 
 // openSecrets tries the operator's key, and then that of the cluster which is restored into.
@@ -138,11 +176,11 @@ func (r *restore) openSecrets(ctx context.Context) error {
 		r.decryptSecrets(KeyOf(r.how.SecretsKey))
 	}
 	if r.Secrets != nil {
-		var key SecretsKey
-		if err := get(ctx, r.to, secretsKeyPath, &key); isOutage(err) {
+		var theirs Secrecy
+		if err := get(ctx, r.to, secretsKeyPath, &theirs); isOutage(err) {
 			return err
 		}
-		r.decryptSecrets(key)
+		r.decryptSecrets(theirs.Key)
 	}
 	return nil
 }
@@ -158,6 +196,9 @@ func (r *restore) checkSecrets(id string) error {
 	}
 	inherits := !r.withTemplate && !r.lineages[tenant.Template].isSame && r.catalog.Overrides(id)[urlsSetting] == nil
 	if slices.Contains(r.Secrets.Tenants, id) || inherits && slices.Contains(r.Secrets.Tenants, tenant.Template) {
+		if r.Secrets.areLeftOut() {
+			return errors.New("the bucket does not have them, since their cluster had no --secrets-key; set them again")
+		}
 		return errNoKey
 	}
 	return nil

@@ -22,11 +22,12 @@ PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
-	var since string
+	var o backup.Options
 	cmd := action("backup PLACE", "Copy a running cluster's points, tenants, rules and tokens; with --tenant, only that tenant's",
-		1, 1, func(args []string) error { return c.backup(args[0], since) })
+		1, 1, func(args []string) error { return c.backup(args[0], o) })
 	c.bindSecretsKey(cmd)
-	cmd.Flags().StringVar(&since, "since", "", "copy only the blocks that this backup lacks; it must be beside PLACE, and a restore will need it")
+	cmd.Flags().BoolVar(&o.PlainSecrets, "plain-secrets", false, "if there is no key for the pagers' secrets, store them unencrypted")
+	cmd.Flags().StringVar(&o.Since, "since", "", "copy only the blocks that this backup lacks; it must be beside PLACE, and a restore will need it")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
@@ -56,17 +57,18 @@ func (c *invocation) givenSecretsKey() string {
 	return cmp.Or(c.secretsKey, os.Getenv("TIDEMARK_SECRETS_KEY"))
 }
 
-func (c *invocation) backup(place, since string) error {
+func (c *invocation) backup(place string, o backup.Options) error {
 	store, err := backup.OpenStore(place, true)
 	if err != nil {
 		return err
 	}
-	if since != "" {
-		if since, err = backup.SiblingName(place, since); err != nil {
+	if o.Since != "" {
+		if o.Since, err = backup.SiblingName(place, o.Since); err != nil {
 			return err
 		}
 	}
-	m, err := backup.Take(c.ctx, c.cluster.As(""), store, backup.Options{Tenant: c.cluster.Tenant, Since: since, SecretsKey: c.givenSecretsKey()}, c.progress())
+	o.Tenant, o.SecretsKey = c.cluster.Tenant, c.givenSecretsKey()
+	m, err := backup.Take(c.ctx, c.cluster.As(""), store, o, c.progress())
 	if err != nil {
 		return err
 	}

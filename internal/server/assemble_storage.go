@@ -109,10 +109,12 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 }
 
 func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader leadership) {
-	secretsKey := sync.OnceValue(func() backup.SecretsKey { return backup.KeyOf(cmp.Or(n.cfg.SecretsKey, n.cfg.AdminToken)) })
+	secrecy := sync.OnceValue(func() backup.Secrecy {
+		return backup.Secrecy{Key: backup.KeyOf(cmp.Or(n.cfg.SecretsKey, n.cfg.AdminToken)), MayBePlain: n.cfg.PlainSecrets}
+	})
 	saver := backup.CatalogSaver{
-		SecretsKey: secretsKey,
-		Catalog:    n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger,
+		Secrecy: secrecy,
+		Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Ago: n.time.Ago, Now: n.time.Now, Logger: n.cfg.Logger,
 		MayWrite: func() error { return leader.claim.MayWriteHead(blockstore.Continuing) },
 	}
 	n.losses = losses.New(losses.Config{
@@ -134,7 +136,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
-	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time, secretsKey)...)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas, n.time, secrecy)...)
 }
 
 // place is where the node runs, as far as that tells it from a copy of itself. The machine's name

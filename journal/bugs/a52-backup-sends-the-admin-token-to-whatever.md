@@ -2,13 +2,7 @@
 
 Area: Storage, backups and imports
 
-Harm: Access
-
-**This bug is open.**
-
-## Known issue
-
-A cluster that has neither `--admin-token` nor `--secrets-key` puts pagers' secrets into backups and the bucket in the clear.
+**This bug is fixed,** by a refusal where there is no key.
 
 ## How it showed
 
@@ -32,7 +26,12 @@ From cluster version 11, backups and the bucket's catalog hold pagers, and Alert
 
 The whole configuration is encrypted. To leave a masked copy in the clear would parse each of 30,000 pagers at every save of the catalog.
 
-## What is left
+## A cluster without a key
 
-A cluster without credentials has no secret to derive a key from. One that it made up would be lost with its disks, just when a restore needs it. To refuse its backups is still possible, and was not done.
-What earlier releases have written stays as it is. `TestABackupHoldsNoPagersSecretInTheClear` is marked as expected to fail.
+It has no secret to derive one from, and one that it made up would be lost with its disks, just when a restore needs it. So `backup` refuses before it writes anything, if there are secrets, and names `--secrets-key` and `--plain-secrets`.
+The bucket has nobody to refuse. It gets only the names of the tenants that have secrets, so that a restore can say what it lacks and exit with 3, and the catalog's leader logs that.
+
+This breaks a script of 0.4.0 that backs up pagers without a token. The nodes take `--plain-secrets` too, so one variable, which 0.4.0 ignores, keeps all as it was. Most tests' clusters have that variable.
+What earlier releases have written stays as it is.
+
+`TestABackupHoldsNoPagersSecretInTheClear` [now demands the refusal](../changed-tests/a-backup-without-a-key.md).

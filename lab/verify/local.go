@@ -39,6 +39,7 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 		}
 	}
 	cfg := localcluster.Config{Binary: cmp.Or(r.OldBinary, r.Binary), Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
+	cfg.Env = []string{"TIDEMARK_PLAIN_SECRETS=true"} // Its backups have pagers, and it has no token.
 	bucket, err := filepath.Abs(filepath.Join(r.Dir, "bucket"))
 	if err != nil {
 		return err

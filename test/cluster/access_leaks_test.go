@@ -1,11 +1,8 @@
 package cluster
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -13,11 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/backup"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
-	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
 )
 
 func TestATokenIsSuspendedWithTheTokenThatMadeItUntilItIsAdopted(t *testing.T) {
@@ -85,24 +79,4 @@ func TestALaterTenantReadsNothingOfTheDeletedOneFromAReplicaThatIsBehind(t *test
 		require.NotContains(t, reader.call("GET", query, "").body, `"former"`, "the later tenant reads the deleted one's series")
 		require.NotContains(t, reader.call("GET", "/api/v1/dashboards", "").body, `"former"`, "it reads the deleted one's dashboards")
 	}
-}
-
-func TestABackupHoldsNoPagersSecretInTheClear(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "A52", "the backup has the secret") {
-		return
-	}
-	n, place := start(t, 1).Nodes[0], t.TempDir()
-	team{t, n.URL, "a"}.configure(startWebhook(t).URL+"/the-secret", true)
-	shell{node: n}.run(t, "backup "+place, 0)
-	data, err := os.ReadFile(filepath.Join(place, "manifest.json"))
-	require.NoError(t, err)
-	var file struct{ Manifest backup.Manifest }
-	require.NoError(t, json.Unmarshal(data, &file))
-	require.Contains(t, file.Manifest.Catalog.Pagers, "a")
-	document, err := amconfig.Decode(file.Manifest.Catalog.Pagers["a"].Config)
-	require.NoError(t, err)
-	text, err := document.YAML()
-	require.NoError(t, err)
-	require.NotContains(t, string(text), "the-secret", "the backup has the secret")
 }

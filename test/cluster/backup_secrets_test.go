@@ -96,3 +96,27 @@ func TestARestoreWithoutTheKeyRemovesNoAlertmanagerAndNamesThoseThatItLacks(t *t
 	shell{node: other}.run(t, "restore --tenant b --replace "+place, 3)
 	require.Equal(t, []string{inherited}, urlsOf(other, "b"))
 }
+
+func TestABackupHoldsNoPagersSecretInTheClear(t *testing.T) {
+	t.Parallel()
+	bucket, place := t.TempDir(), t.TempDir()
+	n := start(t, 1, "--plain-secrets=false", "--bucket", "file://"+bucket).Nodes[0]
+	sh, a := shell{node: n}, team{t, n.URL, "a"}
+	sh.run(t, "backup "+t.TempDir(), 0)
+	a.configure(startWebhook(t).URL+"/the-secret", true)
+	a.must("PUT", "/admin/tenants/last", "{}")
+	config, err := json.Marshal(decode[backup.Description](t, a.call("GET", "/admin/backup/catalog", "")).Pagers["a"].Config)
+	require.NoError(t, err)
+
+	sh.run(t, "backup "+place, 1, "--secrets-key", "--plain-secrets")
+	written, _ := os.ReadDir(place)
+	require.Empty(t, written)
+	require.NotContains(t, awaitObject(t, bucket+"/catalogs/*", `"last"`), string(config), "the bucket has the secret")
+	sh.run(t, "backup --secrets-key the-operators-own "+t.TempDir(), 0)
+	sh.run(t, "backup --plain-secrets "+place, 0, "unencrypted")
+
+	other := start(t, 1).Nodes[0]
+	shell{node: other}.run(t, "restore --from-bucket file://"+bucket, 3, "tenant a", "had no --secrets-key")
+	shell{node: other}.run(t, "restore "+place, 0)
+	require.Equal(t, http.StatusOK, team{t, other.URL, "a"}.call("GET", "/alertmanager/config", "").status)
+}

@@ -36,14 +36,14 @@ const (
 
 // Routes returns the endpoints.
 func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set, now *heartbeat.NodeTime,
-	secretsKey func() backup.SecretsKey,
+	secrecy func() backup.Secrecy,
 ) []rest.Route {
 	s := server{c, host, blocks, replicas, now, new(sync.Map)}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		// An administrator can read the secrets themselves from the catalog.
 		{Pattern: "GET /admin/backup/secrets-key", Scope: rest.Admin, Serve: func(w http.ResponseWriter, _ *http.Request, _ string) {
-			rest.JSON(w, http.StatusOK, secretsKey())
+			rest.JSON(w, http.StatusOK, secrecy())
 		}},
 		{Pattern: "PUT /admin/backup/baselines/{id}", Scope: rest.Admin, Serve: s.setBaseline},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},

@@ -51,7 +51,7 @@ func Start(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
 	if cfg.Dir == "" {
 		cfg.Dir = t.TempDir()
 	}
-	cfg.Env = append([]string{"TIDEMARK_TENANT_PARTITIONS=8"}, cfg.Env...)
+	cfg.Env = append([]string{"TIDEMARK_TENANT_PARTITIONS=8", "TIDEMARK_PLAIN_SECRETS=true"}, cfg.Env...)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := localcluster.Start(ctx, cfg)

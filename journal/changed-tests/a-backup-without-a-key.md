@@ -1,0 +1,8 @@
+# A backup without a key
+
+The marked test of [A52](../bugs/a52-backup-sends-the-admin-token-to-whatever.md) demanded that `backup` succeed on a cluster without a key, and store the pager without its secret. That backup would restore a pager that pages nobody.
+The test now demands a refusal that writes nothing, a bucket without the secret, and both ways on. Other tests' clusters have `TIDEMARK_PLAIN_SECRETS`, and assert what they did.
+
+## The second reader's verdict
+
+Open.
