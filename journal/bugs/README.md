@@ -567,7 +567,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 
 - [A1: a second value gets 2xx and is not kept, if only the bucket has the first](a1-a-second-value-is-acknowledged.md)
 - [A49: a restore brings back deleted points from blocks that were set aside](a49-a-restore-brings-back-deleted-points-from.md)
-- [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear **(open)**](a52-backup-sends-the-admin-token-to-whatever.md)
+- [A52: `backup` sends the admin token to whatever listens at a node's URL, and holds pagers' secrets in the clear](a52-backup-sends-the-admin-token-to-whatever.md)
 - [A53: deleted points stay in the bucket after a node has moved](a53-deleted-points-stay-in-the-bucket-after.md)
 - [D1: a failed sync, a restart and a reboot left a hole in the log](d1-failed-sync.md)
 - [D2: a node that was out of files exited when it trimmed its log](d2-trim-without-descriptors.md)

@@ -6,6 +6,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [A backlog after a true stop may mark short windows](a-backlog-after-a-stop.md)
+- [A backup without a key](a-backup-without-a-key.md)
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
 - [A fixture's hold, and confirmation](a-fixtures-hold-and-confirmation.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
