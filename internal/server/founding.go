@@ -42,8 +42,7 @@ func (n *node) findCluster(ctx context.Context, saved *catalog.Snapshot) (catalo
 func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 	flags := bootstrap.Flags{
 		Seeds: slices.Clip(n.cfg.Join), Partitions: n.cfg.Partitions, Replicas: n.cfg.Replicas,
-		LacksExternalURL:  n.lacksExternalURL(),
-		LacksAlertmanager: !n.isOnLoopback() && len(n.cfg.Alertmanagers) == 0 && !n.cfg.NoAlertmanager,
+		LacksExternalURL: n.lacksExternalURL(),
 	}
 	// A node that has given up its identity can also rejoin through the members that its disk remembers.
 	if saved != nil && saved.Members[n.self.ID].ID == 0 {
@@ -131,10 +130,9 @@ func (n *node) clusterID() string { return fmt.Sprintf("%016x", n.catalog.Cluste
 
 // lacksExternalURL reports whether senders on other machines may use a load balancer that the node cannot watch.
 func (n *node) lacksExternalURL() bool {
-	return !n.isOnLoopback() && n.cfg.ExternalURL == "" && !n.cfg.NoBalancer
+	onLoopback := loopback(n.cfg.Listen) && loopback(n.self.Peer)
+	return !onLoopback && n.cfg.ExternalURL == "" && !n.cfg.NoBalancer
 }
-
-func (n *node) isOnLoopback() bool { return loopback(n.cfg.Listen) && loopback(n.self.Peer) }
 
 // warnOfMissingFlags tells the operator of flags whose lack would show only in an outage.
 func (n *node) warnOfMissingFlags(ctx context.Context) error {

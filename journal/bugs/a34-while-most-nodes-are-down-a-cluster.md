@@ -4,11 +4,11 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-**This bug is open** for the clusters that `init` does not ask.
+**This bug is open.**
 
 ## Known issue
 
-While most nodes are down, a cluster tells nobody if it has `--alertmanager none`, or lacks that flag and is on loopback or from before 0.5.0. A tenant's pager is mute while its partition lacks a majority.
+While most nodes are down, a cluster without `--alertmanager` tells nobody. A tenant's pager is mute while its partition lacks a majority.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ Using the pager of the tenant `default` was weighed, but in a shared cluster tha
 
 Likewise a pager without a majority cannot tell whether the others have sent a due notification, or have taken a silence for it.
 
-## Why `init` did not demand the flag
+## Why `init` does not demand the flag
 
 The plan was that `tidemark init` should refuse unless the nodes have `--alertmanager` or `--alertmanager none`, as it does for `--external-url`. But 0.4.0 documents clusters without it: `docs/security.md` lists what a new cluster needs,
 and the reference gives the flag the default "None". A script that follows those would fail at `init`, and it could not be mended for both releases, since 0.4.0 takes `none` for a bad URL.
@@ -45,8 +45,8 @@ What is missing is an address, and those commands give none. So each way that ke
 
 So there is no fix that keeps those commands. The refusal is right for a release that may break them, after one in which `none` is accepted.
 
-**The second reader's verdict:** it is true that no fix keeps those commands, but that settles nothing. A release may break them where users gain, with the step in the changelog. And a script can serve both releases by naming a real Alertmanager.
-So `init` now refuses beyond loopback, which `TestBeyondLoopbackEvenASingleNodeNeedsInitAndAnExternalURL` shows. A cluster that exists is not asked, since that would hold up its upgrade.
+**The second reader's verdict:** the known issue is true, and so is the table. The refusal was built all the same, in 284ebdf6, and taken out again. It breaks every `init` beyond loopback that follows 0.4.0's manual without the flag, the Helm chart's default among them.
+And it gains little: an operator who answers `none`, and every cluster that exists, is told no more than before. So the bug stays open.
 
 ## The marked test
 

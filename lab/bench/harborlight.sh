@@ -9,7 +9,6 @@ node() {
 	local folder=$1 results=$2 host=$3 port=$4 zone=$5 join=$6 front=$7
 	shift 7
 	echo $$ >"$results/node-$port.pid"
-	export TIDEMARK_ALERTMANAGER=${TIDEMARK_ALERTMANAGER-none}
 	exec tidemark serve --data "$folder" --listen "${LISTEN:-}:$port" --peer-listen "${LISTEN:-}:$((port + 100))" --advertise "$host:$((port + 100))" \
 		--zone "$zone" --join "$join" --external-url "http://$front" --memory 16GiB --insecure "$@" >>"$results/node-$port.log" 2>&1
 }

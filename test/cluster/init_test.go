@@ -86,8 +86,6 @@ func TestBeyondLoopbackEvenASingleNodeNeedsInitAndAnExternalURL(t *testing.T) {
 	shell{node: n}.run(t, "init", 1, "--external-url none")
 	shell{node: n}.run(t, "status", 1, "tidemark init")
 	restartEmpty(t, c, "--external-url", "none")
-	shell{node: n}.run(t, "init", 1, "--alertmanager none")
-	restartEmpty(t, c, "--external-url", "none", "--alertmanager", "none")
 	require.Equal(t, http.StatusForbidden, call("POST", n.URL+"/admin/init", "", "Sec-Fetch-Site", "cross-site").status)
 	shell{node: n}.run(t, "init --json", 0, `"cluster_id"`)
 	require.NoError(t, n.WaitReady(patiently(t)))

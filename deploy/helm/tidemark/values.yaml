@@ -26,7 +26,7 @@ externalURL: ""
 # s3://BUCKET/PREFIX, for history. Put its credentials in envFrom, or use the service account.
 bucket: ""
 
-# Alertmanagers for the operator, and for the tenants that have no receivers of their own. A new cluster needs one, or [none].
+# Alertmanagers for the tenants that have no receivers of their own.
 alertmanagers: []
 
 # More flags of tidemark serve, and more of its environment.

@@ -296,7 +296,6 @@ func TestWhatKeepsAClusterFromBeingFounded(t *testing.T) {
 		"has belonged to a cluster": {func(cfg *Config) { cfg.Discarded = true }, Exists},
 		"--partitions 9":            {func(cfg *Config) { cfg.Partitions = 9 }, BadFlags},
 		"--replicas 5":              {func(cfg *Config) { cfg.Replicas = 5 }, BadFlags},
-		"--alertmanager none":       {func(cfg *Config) { cfg.LacksAlertmanager = true }, BadFlags},
 		"--external-url none":       {func(cfg *Config) { cfg.LacksExternalURL = true }, BadFlags},
 		"only 3 of 4 nodes":         {func(*Config) {}, NotYet},
 	} {
