@@ -83,6 +83,9 @@ func (c *invocation) found(o initOptions) (err error) {
 	} else if err != nil {
 		return err
 	}
+	if founded.LacksAlertmanager {
+		fmt.Fprintln(c.log, "Warning: this node", noAlertmanager)
+	}
 	if err := c.show(founded, func(t table) { t.row(founded.ClusterID) }); err != nil || o.from == "" {
 		return err
 	}

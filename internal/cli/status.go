@@ -88,6 +88,9 @@ func (c *invocation) status([]string) (err error) {
 	}
 	if s.Nodes != nil {
 		s.Warnings = append(zoneWarnings(s.Nodes), c.recoveryWarnings()...)
+		if i := slices.IndexFunc(s.Nodes, func(n adminapi.Node) bool { return n.LacksAlertmanager }); i >= 0 {
+			s.Warnings = append(s.Warnings, s.Nodes[i].URL+" "+noAlertmanager)
+		}
 		if bucket, err := get[backupapi.BucketCheck](c, "/admin/bucket/check"); err == nil && bucket.Error != "" {
 			s.Problems = append(s.Problems, "the --bucket has not worked since this node started: "+bucket.Error)
 		}
@@ -107,6 +110,8 @@ func (c *invocation) status([]string) (err error) {
 	}
 	return attention("%s", strings.Join(s.Problems, "; "))
 }
+
+const noAlertmanager = "has no --alertmanager, so it tells nobody while most nodes are down; give it the operator's, or watch /-/ready from outside"
 
 // zoneWarnings says so if the nodes' replicas could share a zone without anybody knowing.
 func zoneWarnings(nodes []adminapi.Node) []string {

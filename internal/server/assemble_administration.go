@@ -33,7 +33,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	})
 	n.tasks = append(n.tasks, replicaBalancer.Run)
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time, n.losses)...)
-	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper))
+	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper, n.lacksAlertmanager()))
 	n.routes = append(n.routes, ui.Routes()...)
 	n.routes = append(n.routes, api.Diagnostics(n.metrics, n.workTime.Alone)...)
 	n.routes = append(n.routes, n.env.routes(n)...)

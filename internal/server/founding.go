@@ -25,7 +25,7 @@ func (n *node) findCluster(ctx context.Context, saved *catalog.Snapshot) (catalo
 	}
 	cfg := n.bootstrapConfig(saved)
 	n.bootstrapper = bootstrap.New(cfg)
-	routes := []rest.Route{adminapi.InitRoute(n.bootstrapper)}
+	routes := []rest.Route{adminapi.InitRoute(n.bootstrapper, n.lacksAlertmanager())}
 	n.front.SetInit(n.handler(routes, access.NewAuthorizer(n.cfg.AdminToken, nil, n.env.clock)))
 
 	if saved != nil {
@@ -130,9 +130,12 @@ func (n *node) clusterID() string { return fmt.Sprintf("%016x", n.catalog.Cluste
 
 // lacksExternalURL reports whether senders on other machines may use a load balancer that the node cannot watch.
 func (n *node) lacksExternalURL() bool {
-	onLoopback := loopback(n.cfg.Listen) && loopback(n.self.Peer)
-	return !onLoopback && n.cfg.ExternalURL == "" && !n.cfg.NoBalancer
+	return !n.isOnLoopback() && n.cfg.ExternalURL == "" && !n.cfg.NoBalancer
 }
+
+func (n *node) lacksAlertmanager() bool { return !n.isOnLoopback() && len(n.cfg.Alertmanagers) == 0 }
+
+func (n *node) isOnLoopback() bool { return loopback(n.cfg.Listen) && loopback(n.self.Peer) }
 
 // warnOfMissingFlags tells the operator of flags whose lack would show only in an outage.
 func (n *node) warnOfMissingFlags(ctx context.Context) error {

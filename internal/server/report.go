@@ -18,7 +18,7 @@ import (
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	n.shares.Note(q)
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
-	report.LacksExternalURL = n.lacksExternalURL()
+	report.LacksExternalURL, report.LacksAlertmanager = n.lacksExternalURL(), n.lacksAlertmanager()
 	report.ShortOfMemory = n.budget.Fullness() >= budget.Tight
 	if report.Overloaded = n.overloaded(); n.weight() < 1 {
 		report.SlowAt = max(0.01, n.machine.Speed())

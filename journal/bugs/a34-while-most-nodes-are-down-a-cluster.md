@@ -46,7 +46,7 @@ What is missing is an address, and those commands give none. So each way that ke
 So there is no fix that keeps those commands. The refusal is right for a release that may break them, after one in which `none` is accepted.
 
 **The second reader's verdict:** the known issue is true, and so is the table. The refusal was built all the same, in 284ebdf6, and taken out again. It breaks every `init` beyond loopback that follows 0.4.0's manual without the flag, the Helm chart's default among them.
-And it gains little: an operator who answers `none`, and every cluster that exists, is told no more than before. So the bug stays open.
+And it gains little: an operator who answers `none`, and every cluster that exists, is told no more than before. So the bug stays open, and `init` and `status` only warn.
 
 ## The marked test
 

@@ -80,14 +80,14 @@ func TestBeyondLoopbackEvenASingleNodeNeedsInitAndAnExternalURL(t *testing.T) {
 	n.Command = append(n.Command, "--advertise", strings.Replace(n.Peer, "127.0.0.1", "LOCALHOST", 1))
 	require.NoError(t, n.Restart(patiently(t)), "a member starts without either")
 	require.Contains(t, call("GET", n.URL+"/metrics", "").body, "tidemark_external_url_missing 1\n")
-	shell{node: n}.run(t, "status", 3, "has no --external-url")
+	shell{node: n}.run(t, "status", 3, "has no --external-url", "has no --alertmanager")
 
 	restartEmpty(t, c)
 	shell{node: n}.run(t, "init", 1, "--external-url none")
 	shell{node: n}.run(t, "status", 1, "tidemark init")
 	restartEmpty(t, c, "--external-url", "none")
 	require.Equal(t, http.StatusForbidden, call("POST", n.URL+"/admin/init", "", "Sec-Fetch-Site", "cross-site").status)
-	shell{node: n}.run(t, "init --json", 0, `"cluster_id"`)
+	shell{node: n}.run(t, "init --json", 0, `"cluster_id"`, "has no --alertmanager")
 	require.NoError(t, n.WaitReady(patiently(t)))
 	require.Contains(t, call("GET", n.URL+"/metrics", "").body, "tidemark_external_url_missing 0\n")
 }

@@ -96,6 +96,8 @@ type Node struct {
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 	// LacksExternalURL says that it is open to other machines, and has not been told how senders reach it.
 	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
+	// LacksAlertmanager says that it is open to them, and has nobody to tell while most nodes are down.
+	LacksAlertmanager bool `json:"lacks_alertmanager,omitempty"`
 	// Overloaded and SlowAt are as in statuspoll.Report.
 	Overloaded bool    `json:"overloaded,omitempty"`
 	SlowAt     float64 `json:"slow_at,omitempty"`
@@ -157,7 +159,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		nodes[i] = Node{
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
 			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours, Awaits: report.Awaits,
-			LacksExternalURL: report.LacksExternalURL, Overloaded: report.Overloaded, SlowAt: report.SlowAt,
+			LacksExternalURL: report.LacksExternalURL, LacksAlertmanager: report.LacksAlertmanager, Overloaded: report.Overloaded, SlowAt: report.SlowAt,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

@@ -14,10 +14,12 @@ import (
 type Founded struct {
 	// ClusterID is what --cluster-id takes.
 	ClusterID string `json:"cluster_id"`
+	// LacksAlertmanager is as in Node, for the one that was called.
+	LacksAlertmanager bool `json:"lacks_alertmanager,omitempty"`
 }
 
 // InitRoute returns POST /admin/init, which is the only route of a node that has no cluster.
-func InitRoute(b *bootstrap.Bootstrapper) rest.Route {
+func InitRoute(b *bootstrap.Bootstrapper, lacksAlertmanager bool) rest.Route {
 	statuses := map[bootstrap.RefusalKind]int{
 		bootstrap.NotYet:   http.StatusServiceUnavailable,
 		bootstrap.Exists:   http.StatusConflict,
@@ -40,7 +42,7 @@ func InitRoute(b *bootstrap.Bootstrapper) rest.Route {
 			rest.Fail(w, cmp.Or(statuses[refusal.Kind], http.StatusBadRequest), "%s", refusal.Reason)
 			return
 		}
-		rest.JSON(w, http.StatusOK, Founded{ClusterID: fmt.Sprintf("%016x", outcome.Cluster)})
+		rest.JSON(w, http.StatusOK, Founded{ClusterID: fmt.Sprintf("%016x", outcome.Cluster), LacksAlertmanager: lacksAlertmanager})
 	}
 	return rest.Route{Pattern: "POST /admin/init", Scope: rest.Admin, Serve: serve}
 }

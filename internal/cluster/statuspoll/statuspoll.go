@@ -58,6 +58,8 @@ type Report struct {
 	SlowAt float64 `json:"slow_at,omitempty"`
 	// LacksExternalURL says that the node is open to other machines, and has not been told how senders reach it.
 	LacksExternalURL bool `json:"lacks_external_url,omitempty"`
+	// LacksAlertmanager says that it is open to them, and has nobody to tell while most nodes are down.
+	LacksAlertmanager bool `json:"lacks_alertmanager,omitempty"`
 }
 
 // A Detour is something that a node cannot reach directly, and reaches through another node.
