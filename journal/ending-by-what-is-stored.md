@@ -28,7 +28,7 @@ Only the last was built.
 
 ## The oracle
 
-`TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags` restarts eight Agents with random tags, on three real nodes. Their programs repeat or contradict the host's tags. It checks the sum after each flush, and at the end at every second. Seven of its eight seeds fail on c8a3432e.
+`TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags` restarts eight Agents with random tags, on three real nodes. Their programs repeat or contradict the host's tags. It checks the sum after each flush, and at the end at every second. Seven of its eight seeds fail on c8a3432e, and 144 seeds pass now.
 
 Our first version passed those eight, and failed on four of the next sixteen. It looked only at the tags of the period in which a series had its last point, but an Agent that adds its tags is a period ahead of the catalog.
 Two more seeds failed where a host went back to earlier tags. A request whose series all exist gives them up while it waits for its commit, so it found no host to look at afterwards. It now notes them first.
