@@ -166,14 +166,16 @@ func (r *run) fillOnce(ctx context.Context, sys system, dir string) error {
 	return os.WriteFile(dir+".loaded", nil, 0o644)
 }
 
-// saveProfile has the first node profile itself while it is asked the queries in turn.
+// saveProfile has the first node profile itself while it is asked the queries. Each gets the same time, as it has the same weight in the means.
 func (r *run) saveProfile(ctx context.Context, queries []query) error {
 	asking, done := context.WithCancel(ctx)
 	defer done()
 	go func() {
-		for i := 0; asking.Err() == nil; i++ {
-			q := queries[i%len(queries)]
-			_, _, _ = r.ours.call(asking, http.MethodGet, ourURL(q), "") // A refusal has been reported.
+		spent := make([]time.Duration, len(queries))
+		for asking.Err() == nil {
+			i, began := slices.Index(spent, slices.Min(spent)), time.Now()
+			_, _, _ = r.ours.call(asking, http.MethodGet, ourURL(queries[i]), "") // A refusal has been reported.
+			spent[i] += time.Since(began)
 		}
 	}()
 	profile, _, err := r.ours.call(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, r.profileFor.Seconds())), "")
