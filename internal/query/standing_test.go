@@ -131,3 +131,42 @@ func TestASecondCoordinatorReadsOnlyTheNewestSteps(t *testing.T) {
 		require.GreaterOrEqual(t, points(d.Nodes[2], query.Options{}), full, "nothing is used from before a change of the settings")
 	})
 }
+
+func warmStandingDashboard(t *testing.T, expr string, fleet []model.Series) (d *dashboard, next func() (saved bool)) {
+	d = newStandingDashboard(t, 1)
+	next = func() bool {
+		d.pass(30_000, fleet)
+		return d.view(d.Nodes[0], expr, 20*time.Minute, 0)
+	}
+	for range 40 {
+		d.pass(30_000, fleet)
+	}
+	next()
+	next()
+	return d, next
+}
+
+// Its name is in a notice for as long as the panel has steps of it, and no longer.
+func TestAMetricThatOnlyKeptStepsHaveIsStillNoted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ended := model.Series{Labels: model.FromStrings(model.MetricName, "ended"), Points: []model.Point{{T: epoch + 3*minute}, {T: epoch + 3*minute + 5000}}}
+		_, next := warmStandingDashboard(t, `sum(rate(ended[1m]))`, []model.Series{ended})
+		for range 10 {
+			next()
+		}
+	})
+}
+
+// A point of the other half stands in for a missed scrape only as long as the points after it stay as they are.
+func TestNoStepOfAPairStands(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fleet := steadyFleet()
+		for i := range fleet {
+			fleet[i].Labels = model.AppendLabel(fleet[i].Labels, model.HalfLabel, "a")
+		}
+		_, next := warmStandingDashboard(t, "sum(count_over_time(up[1m]))", fleet)
+		require.False(t, next())
+		_, next = warmStandingDashboard(t, "sum(count_over_time(up[1m]))", steadyFleet())
+		require.True(t, next())
+	})
+}

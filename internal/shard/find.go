@@ -44,6 +44,8 @@ type Selection struct {
 	NeededLabels []string
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// FirstInstant, unless it is 0, lets Read leave out all but the newest of a series' points up to that time.
+	FirstInstant int64
 	// ForRule has pairs read with the knowledge of which points came late.
 	ForRule bool
 	// KeepTallies has Read give tallies as they are, among the histograms. It is for copying series, each half apart.

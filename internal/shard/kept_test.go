@@ -164,4 +164,17 @@ func TestSelectionsAreKeptWithinTheBudgetUntilTheyAreIdle(t *testing.T) {
 	now += time.Hour
 	require.Equal(t, 5, keptOfTwenty("blue"))
 	require.LessOrEqual(t, s.keeper.Bytes(), int64(budget/2))
+
+	isKeptAfter := func(pause time.Duration, label string) bool {
+		sel := everything("blue")
+		sel.NeededLabels = []string{"__name__", label}
+		scanned(t, s, sel)
+		now += pause
+		_, series := scanned(t, s, sel)
+		return series > 0
+	}
+	require.False(t, isKeptAfter(time.Second, "soon"), "the others were used a moment ago")
+	now += time.Minute
+	require.False(t, isKeptAfter(time.Minute, "seldom"))
+	require.True(t, isKeptAfter(time.Second, "often"))
 }

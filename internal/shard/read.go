@@ -244,6 +244,8 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	maxT := r.maxT
 	if f.sel.Latest {
 		minT = max(minT, timeOfLatest(r.recent.T, maxT, f.sel.beforeLatest))
+	} else if f.sel.FirstInstant != 0 {
+		minT = max(minT, timeOfLatest(r.recent.T, min(maxT, f.sel.FirstInstant), 0))
 	}
 	r.begin(p.tenant, l.key)
 	if err := r.readBlocks(p.Shard, served, &f.sel, l.lifetime, minT); err != nil {

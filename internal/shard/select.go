@@ -64,6 +64,7 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 		return &Set{store: s, f: f, replicaLabel: sel.ReplicaLabel}, nil
 	}
 	if f.hasHalves() {
+		sel.FirstInstant = 0 // A pair needs its history.
 		f.sel = sel // Witnesses are selected by its matchers of the replica label too.
 		return s.selectPairs(ctx, f)
 	}
@@ -318,6 +319,9 @@ func (set *Set) NeededLabels(i int, buf []byte) model.Labels {
 	}
 	return set.Labels(i, buf)
 }
+
+// Class is the same for two series only if their NeededLabels are, or else is 0.
+func (set *Set) Class(i int) uint32 { return set.latest(i).group }
 
 // StoredLabels is Labels, except that a half of a pair keeps its model.HalfLabel.
 func (set *Set) StoredLabels(i int, buf []byte) model.Labels {

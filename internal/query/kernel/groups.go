@@ -51,52 +51,75 @@ type groups struct {
 	steps   int
 	initial []float64
 
-	states map[string][]float64
-	slabs  slabs
-	size   int64
-	key    model.Labels
-	other  []float64
+	numbers map[string]int32
+	states  [][]float64 // by number
+	slabs   slabs
+	size    int64
+	key     model.Labels
+	other   []float64
 }
 
 func newGroups(f Aggregation, steps int) *groups {
 	r := reducerFor(f.Op)
-	return &groups{Grouping: f.Grouping, reducer: r, steps: steps, initial: r.initialValues(), states: map[string][]float64{}}
+	return &groups{Grouping: f.Grouping, reducer: r, steps: steps, initial: r.initialValues(), numbers: map[string]int32{}}
 }
 
-func (t *groups) state(key model.Labels) []float64 {
-	state, ok := t.states[string(key)]
+// Numbered is an Aggregator that can be given a row by the number of its group, which saves looking at its labels.
+type Numbered interface {
+	Aggregator
+	// Number returns that of a series' group, to which a row must then be added.
+	Number(l model.Labels) int32
+	AddTo(number int32, row []float64) error
+}
+
+// numberOf makes a group if it is new.
+func (t *groups) numberOf(key model.Labels) int32 {
+	number, ok := t.numbers[string(key)]
 	if !ok {
-		state = t.slabs.take(len(t.initial) * t.steps)
+		state := t.slabs.take(len(t.initial) * t.steps)
 		for i, v := range t.initial {
 			if v != 0 {
 				Fill(state[i*t.steps:][:t.steps], v)
 			}
 		}
-		t.states[string(key)] = state
+		number, t.states = int32(len(t.states)), append(t.states, state)
+		t.numbers[string(key)] = number
 		t.size += int64(entryOverhead + len(key) + 8*len(state))
 	}
-	return state
+	return number
 }
 
 // update stores a group's state again if it has grown.
-func (t *groups) update(key model.Labels, before, after []float64) {
-	if len(after) > len(before) {
-		t.states[string(key)] = after
-		t.size += int64(8 * (len(after) - len(before)))
+func (t *groups) update(number int32, after []float64) {
+	if more := len(after) - len(t.states[number]); more > 0 {
+		t.states[number] = after
+		t.size += int64(8 * more)
 	}
 }
 
-func (t *groups) Add(l model.Labels, row []float64) error {
+func (t *groups) Number(l model.Labels) int32 {
 	t.key = t.Append(t.key[:0], l)
-	before := t.state(t.key)
-	after, err := t.add(before, row)
-	t.update(t.key, before, after)
+	return t.numberOf(t.key)
+}
+
+func (t *groups) AddTo(number int32, row []float64) error {
+	after, err := t.add(t.states[number], row)
+	t.update(number, after)
 	return err
+}
+
+func (t *groups) Add(l model.Labels, row []float64) error { return t.AddTo(t.Number(l), row) }
+
+// mergeOther merges t.other into a group.
+func (t *groups) mergeOther(key model.Labels) {
+	number := t.numberOf(key)
+	t.update(number, t.merge(t.states[number], t.other, t.steps))
 }
 
 func (t *groups) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
 	dst = slices.Grow(dst, int(t.size))
-	for key, state := range t.states {
+	for key, number := range t.numbers {
+		state := t.states[number]
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -119,14 +142,14 @@ func (t *groups) Merge(r *codec.Reader) error {
 	for column := range slices.Chunk(t.other, t.steps) {
 		readColumn(r, column)
 	}
-	before := t.state(key)
-	t.update(key, before, t.merge(before, t.other, t.steps))
+	t.mergeOther(key)
 	return r.Err()
 }
 
 func (t *groups) Rows(ctx context.Context) ([]Row, error) {
 	rows := make([]Row, 0, len(t.states))
-	for key, state := range t.states {
+	for key, number := range t.numbers {
+		state := t.states[number]
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -139,7 +162,7 @@ func (t *groups) Rows(ctx context.Context) ([]Row, error) {
 func (t *groups) Size() int64 { return t.size }
 
 func (t *groups) Release() {
-	t.states = nil
+	t.numbers, t.states = nil, nil
 	t.slabs.release()
 }
 

@@ -54,8 +54,7 @@ func (t *groups) mergeSteps(ctx context.Context, s Stretch, at, from, to int, gr
 			}
 			size := t.size
 			if slices.ContainsFunc(t.other[from:to], isUsed) {
-				before := t.state(key)
-				t.update(key, before, t.merge(before, t.other, t.steps))
+				t.mergeOther(key)
 			}
 			if err := cmp.Or(grow(2*(t.size-size)), ctx.Err()); err != nil {
 				return err

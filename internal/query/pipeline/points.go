@@ -16,6 +16,8 @@ type Points struct {
 	V    []float64
 	// Skipped is empty, or counts the points that downsampling has left out before each.
 	Skipped []int64
+	// Class may be set only if the pipeline has NeededLabels.
+	Class uint32
 }
 
 func (p Points) evaluate(ctx context.Context, window *kernel.WindowEvaluator, row []float64) (effort int, err error) {
@@ -35,11 +37,15 @@ func (w *Worker) AddPoints(ctx context.Context, p Points, labels func() model.La
 	if err != nil || kernel.Empty(w.row) {
 		return w.effort, err
 	}
-	l := labels()
+	var l model.Labels
+	if w.class = p.Class; w.knownPlace() == nil {
+		l = labels()
+	}
 	if !w.run.Window.KeepsName() {
 		l = w.dropName(l)
 	}
 	err = w.runStages(ctx, 0, l, w.row)
+	w.class = 0
 	return w.effort, err
 }
 

@@ -91,6 +91,9 @@ type Worker struct {
 	matches    []byte
 	aggregator kernel.Aggregator // used if the pipeline aggregates
 	rows       Buffer            // used if it does not
+	// class is that of the series in hand, and places remembers where the rows of some classes have gone.
+	class  uint32
+	places []place
 }
 
 // stageState is a worker's buffers for one stage.
@@ -232,9 +235,16 @@ func (w *Worker) addToResult(l model.Labels, row []float64) error {
 	if a == nil {
 		return w.noteResult(w.rows.Add(kernel.AppendRow(w.rows.Next(), l, row)))
 	}
-	if r.shared != nil && a.Size() > ownSize {
-		w.key = r.Aggregation.Append(w.key[:0], l)
-		shared := &r.shared[xxh3.Hash(w.key)%sharedAggregators]
+	to := w.knownPlace()
+	if to == nil {
+		to = &place{class: w.class}
+		if r.shared != nil && a.Size() > ownSize {
+			w.key = r.Aggregation.Append(w.key[:0], l)
+			to.shared = 1 + uint8(xxh3.Hash(w.key)%sharedAggregators)
+		}
+	}
+	if to.shared > 0 {
+		shared := &r.shared[to.shared-1]
 		shared.Lock()
 		defer shared.Unlock()
 		if shared.Aggregator == nil {
@@ -243,7 +253,7 @@ func (w *Worker) addToResult(l model.Labels, row []float64) error {
 		a = shared.Aggregator
 	}
 	before := a.Size()
-	if err := a.Add(l, row); err != nil || a.Size() == before {
+	if err := w.addAt(to, a, l, row); err != nil || a.Size() == before {
 		return err
 	}
 	return r.memory.Grow(a.Size() - before)

@@ -24,8 +24,11 @@ const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
 	turnEffort = 30_000
 	// After firstEffort, a task looks at whether it could use more cores.
-	firstEffort  = turnEffort / 4
-	seriesEffort = 50
+	firstEffort = turnEffort / 4
+	// seriesEffort is what it takes to find a series' points and labels, however few they are.
+	seriesEffort = 250
+	// So many turns of a rule count as one. Nobody waits for its next millisecond, and more cores take more time in all.
+	backgroundTurns = 3
 	// checkEffort lies between two looks at the context, each of which reads the clock.
 	checkEffort = turnEffort / 16
 
@@ -121,6 +124,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Reserve:      func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:       (t.Kind == Series && (t.Tags == nil || !t.Tags.Hosts.HasChanges())) || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		FirstInstant: t.firstInstant(),
 		ReplicaLabel: x.ReplicaLabel,
 		MayRecur:     true,
 		ForRule:      x.Background,
@@ -130,6 +134,15 @@ func (x *execution) selection(t *Task) shard.Selection {
 		LateHalves:   x.LateHalves,
 		LateAfter:    x.LateAfter,
 	}
+}
+
+// firstInstant is shard.Selection's.
+func (t *Task) firstInstant() int64 {
+	if t.Kind != Pipeline || t.Tags != nil || !t.Pipeline.Window.LooksBack() {
+		return 0
+	}
+	grid, _ := t.Pipeline.InputGrid()
+	return grid.Start - t.Pipeline.Window.Offset
 }
 
 // A visitor takes some of a task's series, on one goroutine.
@@ -171,6 +184,14 @@ func (c *cursor) neededLabels() model.Labels {
 	}
 	c.buffer = c.set.NeededLabels(c.index, c.buffer)
 	return c.buffer
+}
+
+// class is the same for series only if their neededLabels are, or else is 0.
+func (c *cursor) class() uint32 {
+	if c.version != nil {
+		return 0
+	}
+	return c.set.Class(c.index)
 }
 
 func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
@@ -277,6 +298,9 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := s.len() / s.claim
+	if x.Background {
+		turns /= backgroundTurns
+	}
 	if turns <= 1 {
 		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
 	}

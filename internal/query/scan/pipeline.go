@@ -66,11 +66,11 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
-	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.neededLabels)
+	return w.add(ctx, s, c.set.ID(c.index).IsDelta(), c.class(), c.neededLabels)
 }
 
-func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, l func() model.Labels) (int, error) {
-	points := pipeline.Points{Pair: s.Pair, T: s.T, V: s.V, Skipped: s.Skipped}
+func (w *pipelineVisitor) add(ctx context.Context, s raw.Series, isDelta bool, class uint32, l func() model.Labels) (int, error) {
+	points := pipeline.Points{Pair: s.Pair, T: s.T, V: s.V, Skipped: s.Skipped, Class: class}
 	switch bytes := decodedHistogramBytes(s); {
 	case isDelta && s.Pair != nil && bytes > 0 && w.task.Pipeline.TakesRatesOfHistograms():
 		return 0, kernel.ErrNeedsEngine

@@ -140,7 +140,7 @@ func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte)
 		return shares[i].Each(ctx, x.Grow, func(l model.Labels, s raw.Series) error {
 			series.Add(1)
 			isDelta := string(l.Get(model.TemporalityLabel)) == model.Delta
-			_, err := visitor.add(ctx, s, isDelta, func() model.Labels { return l })
+			_, err := visitor.add(ctx, s, isDelta, 0, func() model.Labels { return l })
 			return err
 		})
 	})

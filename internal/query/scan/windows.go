@@ -51,7 +51,7 @@ func (w *pipelineVisitor) visitKept(ctx context.Context, c *cursor) (effort int,
 	c.read += len(s.T) + len(s.Histograms)
 	c.kept += leftOut
 	if len(s.Histograms) > 0 {
-		return w.add(ctx, raw.Series{Samples: s}, false, c.neededLabels)
+		return w.add(ctx, raw.Series{Samples: s}, false, 0, c.neededLabels)
 	}
-	return w.AddPoints(ctx, pipeline.Points{T: s.T, V: s.V, Skipped: s.Skipped}, c.neededLabels)
+	return w.AddPoints(ctx, pipeline.Points{T: s.T, V: s.V, Skipped: s.Skipped, Class: c.class()}, c.neededLabels)
 }
