@@ -93,6 +93,7 @@ type finder struct {
 	view   index.View
 	// The series in memory that match are those of kept, or if that is nil, of search.
 	kept       *index.Kept
+	keeper     *index.Keeper
 	search     index.Search
 	diskSearch diskindex.Search
 	refs       []index.Ref
@@ -116,7 +117,7 @@ type selectedShard struct {
 // newFinder returns a finder that has no shards if the node has never held the tenant. It must be released.
 func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f := s.finders.Get().(*finder)
-	f.sel = sel
+	f.sel, f.keeper = sel, s.keeper
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := cmp.Or(sel.Retention, s.cfg.Retention(sel.Tenant))
@@ -155,7 +156,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	if err != nil || !f.viewed {
 		return f, err
 	}
-	err = f.lookUp(ctx, s.keeper)
+	err = f.lookUp(ctx)
 	if err == nil && sel.Room != nil {
 		err = sel.Room(f.matched())
 	}
@@ -166,16 +167,16 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	return f, nil
 }
 
-func (f *finder) lookUp(ctx context.Context, keeper *index.Keeper) (err error) {
+func (f *finder) lookUp(ctx context.Context) (err error) {
 	q := index.Query{Matchers: f.sel.Matchers, Labels: f.sel.NeededLabels, OnlyNames: f.sel.needsOnlyNames}
 	if f.sel.MayRecur {
-		if f.kept, err = keeper.Find(ctx, f.view, &f.search, q); f.kept != nil || err != nil {
+		if f.kept, err = f.keeper.Find(ctx, f.view, &f.search, q); f.kept != nil || err != nil {
 			return err
 		}
 	}
 	err = f.search.Match(ctx, f.view, f.sel.Partitions, f.sel.Matchers)
 	if err == nil && f.sel.MayRecur {
-		keeper.Note(f.view, q, f.matched())
+		f.keeper.Note(f.view, q, f.matched())
 	}
 	return err
 }
@@ -266,7 +267,7 @@ func (f *finder) searchDisk(ctx context.Context, i int, visit func(diskindex.Ser
 }
 
 func (f *finder) findIn(ctx context.Context, index *table.Table, q diskindex.Query, deleted tombstones, visit func(diskindex.Series) error) error {
-	return f.diskSearch.Find(ctx, index, q, func(s diskindex.Series) error {
+	return f.findKept(ctx, index, q, func(s diskindex.Series) error {
 		if hidden, err := deleted.hide(ctx, &s); hidden || err != nil {
 			return err
 		}

@@ -125,12 +125,17 @@ func (l *lister) add(item []byte) error {
 	return l.sel.reserve(bytes)
 }
 
-func (l *lister) addLabel(name, value []byte) error {
+// itemOf returns what a label adds to the list, if anything.
+func (l *lister) itemOf(name, value []byte) (item []byte, isListed bool) {
 	if l.names {
-		return l.add(name)
+		return name, true
 	}
-	if string(name) == l.name {
-		return l.add(value)
+	return value, string(name) == l.name
+}
+
+func (l *lister) addLabel(name, value []byte) error {
+	if item, isListed := l.itemOf(name, value); isListed {
+		return l.add(item)
 	}
 	return nil
 }
@@ -251,6 +256,8 @@ func (l *lister) keepAlive(i int, series []index.Candidate) []index.Candidate {
 // addFrom reads an on-disk index. Its rows of labels know nothing of deletions, so it reads the series until those are purged.
 func (l *lister) addFrom(ctx context.Context, file *table.Table, q diskindex.Query, deleted tombstones) error {
 	switch {
+	case len(q.Matchers) > 0 && len(deleted) == 0 && l.sel.MayRecur:
+		return l.addKeptFrom(ctx, file, q)
 	case len(q.Matchers) > 0 || len(deleted) > 0:
 		return l.findIn(ctx, file, q, deleted, func(s diskindex.Series) error { return l.addLabels(ctx, s.Labels) })
 	case l.names:

@@ -65,7 +65,7 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	}
 	if f.hasHalves() {
 		sel.FirstInstant = 0 // A pair needs its history.
-		f.sel = sel // Witnesses are selected by its matchers of the replica label too.
+		f.sel = sel          // Witnesses are selected by its matchers of the replica label too.
 		return s.selectPairs(ctx, f)
 	}
 	return &Set{store: s, f: f}, nil

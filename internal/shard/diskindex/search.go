@@ -34,7 +34,11 @@ type Search struct {
 	keys, others    []seriestable.Key
 	values          []string
 	labels          model.Labels
+	rows            int
 }
+
+// Rows counts the series and the postings that all searches so far have looked at.
+func (s *Search) Rows() int { return s.rows }
 
 // Once no more series than this are left, reading them is cheaper than another list.
 const fewSeries = 8
@@ -92,6 +96,7 @@ func (s *Search) under(prefix []byte) (seriestable.Key, bool) {
 }
 
 func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found func(Series) error) error {
+	s.rows++
 	r := codec.NewReader(s.cursor.Value())
 	row := Series{
 		Key:      key,
@@ -175,7 +180,9 @@ func (s *Search) readPostings(tenant uint32, name, value string) {
 		if !ok {
 			return
 		}
-		if s.others = s.appendPosted(s.others, key); key >= s.highest {
+		known := len(s.others)
+		s.others = s.appendPosted(s.others, key)
+		if s.rows += len(s.others) - known; key >= s.highest {
 			return
 		}
 	}
@@ -189,6 +196,7 @@ func (s *Search) tryValues(ctx context.Context, tenant uint32, m *regex.Matcher)
 	var last []byte
 	var accepted bool
 	for ok := c.Seek(s.key); ok && bytes.HasPrefix(c.Key(), s.key) && ctx.Err() == nil; ok = c.Next() {
+		s.rows++
 		r := codec.NewReader(c.Key()[len(s.key):])
 		value := r.Bytes()
 		key := r.Take(8)

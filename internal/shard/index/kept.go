@@ -29,6 +29,9 @@ type Kept struct {
 	labels    []byte
 	labelEnds []uint32
 
+	// answer is all that one has which was kept for a Question.
+	answer []byte
+
 	// It is true of one version of one index, up to some length, and after so many removals.
 	version          uint64
 	length, removals atomic.Int64
