@@ -21,6 +21,9 @@ func (d dice) aboutHistograms() question {
 		fmt.Sprintf("%s by (Zone) (%s)", d.of("count", "group"), d.of(all, "last_over_time("+all+"[2m])")),
 		fmt.Sprintf("%s_over_time(native[3m])", d.of("count", "present", "absent", "ts_of_last")),
 		d.of("timestamp(native)", "absent(native)", "cpu.load and on (host) native"),
+		fmt.Sprintf(d.of(total+"(%s)", "histogram_stddev(%s)", "histogram_stdvar(%s)", "histogram_fraction(0.7, 1.5, %s)"),
+			fmt.Sprintf("sum %s (%s(%s[3m]))", d.of("", "by (Zone)", "by (host)"), d.of("rate", "increase", "irate"), metric)),
+		fmt.Sprintf("histogram_quantile(%s, %s(native[2m]))", d.of("0", "0.6", "1"), d.of("rate", "increase", "irate")),
 		quantile+" and sum by (Zone) (histogram_count(increase(native[5m]))) > 3.3",
 	)
 	return q
@@ -53,7 +56,7 @@ func TestTheNodesMakeFloatsOfAPairsHistograms(t *testing.T) {
 	p.sendHistograms("h", "a", p.preferred, scrapeTimes(15, 0, 300)...)
 	p.sendHistograms("h", "a", p.other, scrapeTimes(15, 4, 900)...)
 	p.sendHistograms("alone", "a", p.other, scrapeTimes(15, 4, 900)...)
-	for _, expr := range []string{"histogram_count(%s)", "count(%s)", "count_over_time(%s[5m])", "histogram_sum(rate(%s[1m]))"} {
+	for _, expr := range []string{"histogram_count(%s)", "count(%s)", "count_over_time(%s[5m])", "histogram_sum(rate(%s[1m]))", "histogram_quantile(0.5, rate(%s[1m]))"} {
 		graph := func(metric string) map[string]uint64 { return p.graph(fmt.Sprintf(expr, metric), 400, 1300, 10) }
 		require.NotEmpty(t, graph("h"), expr)
 		require.Equal(t, graph("alone"), graph("h"), expr)

@@ -59,8 +59,34 @@ type Group struct {
 	layouts []layoutSum
 }
 
-// Quantile is histogram_quantile, for a q from 0 to 1. The result takes the place of one of the group's rows.
-func (g *Group) Quantile(ctx context.Context, q float64, at posrange.PositionRange, notes *annotations.Annotations) (kernel.Row, error) {
+// A Function makes a float of a histogram. It is safe for concurrent use.
+type Function func(*histogram.FloatHistogram) (float64, annotations.Annotations)
+
+// QuantileOf returns histogram_quantile, for a q from 0 to 1 and an argument at some position.
+func QuantileOf(q float64, at posrange.PositionRange) Function {
+	return func(h *histogram.FloatHistogram) (float64, annotations.Annotations) {
+		return promql.HistogramQuantile(q, h, "", at)
+	}
+}
+
+// FractionOf does so for histogram_fraction.
+func FractionOf(lower, upper float64, at posrange.PositionRange) Function {
+	return func(h *histogram.FloatHistogram) (float64, annotations.Annotations) {
+		return promql.HistogramFraction(lower, upper, h, "", at)
+	}
+}
+
+// Named returns one of PromQL's functions that take nothing but histograms.
+func Named(name string) Function {
+	call := promql.FunctionCalls[name]
+	return func(h *histogram.FloatHistogram) (float64, annotations.Annotations) {
+		out, notes := call([]promql.Vector{{{H: h}}}, nil, nil, new(promql.EvalNodeHelper))
+		return out[0].F, notes
+	}
+}
+
+// Apply returns what a function makes of the group at each step. That takes the place of one of the group's rows.
+func (g *Group) Apply(ctx context.Context, f Function, notes *annotations.Annotations) (kernel.Row, error) {
 	values := g.layouts[0].counts
 	for step := range values {
 		h, err := g.at(ctx, step)
@@ -70,7 +96,7 @@ func (g *Group) Quantile(ctx context.Context, q float64, at posrange.PositionRan
 		if h == nil {
 			continue
 		}
-		v, more := promql.HistogramQuantile(q, h, "", at)
+		v, more := f(h)
 		values[step] = v
 		notes.Merge(more)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -67,9 +69,9 @@ func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *
 }
 
 // Split applies the window to a series that has no floats but stale markers. It calls yield with each row of the result
-// and with the two labels to add to it. Both last only until yield returns.
-func (s *Splitter) Split(ctx context.Context, series raw.Series, yield func(model.Labels, []float64) error) error {
-	s.onlyTotals = false
+// and with the two labels to add to it. Both last only until yield returns. onlyTotals leaves out the buckets.
+func (s *Splitter) Split(ctx context.Context, series raw.Series, onlyTotals bool, yield func(model.Labels, []float64) error) error {
+	s.onlyTotals = onlyTotals
 	err := s.evaluate(ctx, series)
 	for i := 0; i < len(s.parts) && err == nil; i++ {
 		err = cmp.Or(yield(s.labelsOf(s.parts[i]), s.rows[i]), s.pause(ctx, i))
@@ -92,6 +94,31 @@ func (s *Splitter) Totals(ctx context.Context, series raw.Series, op kernel.Op, 
 		}
 	}
 	return nil
+}
+
+// Quantile is Totals for histogram_quantile, with a q from 0 to 1.
+func (s *Splitter) Quantile(ctx context.Context, series raw.Series, q float64, row []float64) error {
+	var parts []kernel.Row
+	err := s.Split(ctx, series, false, func(l model.Labels, values []float64) error {
+		parts = append(parts, kernel.Row{Labels: slices.Clone(l), Values: values})
+		return nil
+	})
+	if kernel.Fill(row, kernel.Absent()); err != nil || len(parts) == 0 {
+		return err
+	}
+	if _, err := kernel.Sorted(ctx, parts); err != nil {
+		return err
+	}
+	groups, err := Groups(ctx, parts)
+	if err != nil {
+		return err
+	}
+	var notes annotations.Annotations
+	result, err := groups[0].Apply(ctx, QuantileOf(q, posrange.PositionRange{}), &notes)
+	if copy(row, result.Values); len(notes) > 0 {
+		return kernel.ErrNeedsEngine
+	}
+	return err
 }
 
 // pause looks at the context after the nth row, if enough work has been done since the last look.
@@ -202,8 +229,8 @@ func (s *Splitter) bySteps(ctx context.Context, from, to int, between func(minT,
 		if stepEffort(matrix[0].Histograms) > maxStepEffort {
 			return kernel.ErrNeedsEngine
 		}
-		out, annotations := s.call(nil, matrix, s.args, &helper)
-		if len(annotations) > 0 {
+		out, notes := s.call(nil, matrix, s.args, &helper)
+		if len(notes) > 0 {
 			return kernel.ErrNeedsEngine
 		}
 		helper.Out = out[:0]

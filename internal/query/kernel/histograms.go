@@ -10,6 +10,9 @@ const (
 	HistogramMean  = "histogram_avg"
 )
 
+// HistogramQuantile is the Func of an Op that only the rate of a native histogram can go through. Its Arg is the quantile.
+const HistogramQuantile = "histogram_quantile"
+
 // TakesHistograms reports whether the op is one of those.
 func (o Op) TakesHistograms() bool {
 	return o.Func == HistogramCount || o.Func == HistogramSum || o.Func == HistogramMean

@@ -39,6 +39,9 @@ const stepsPerCheck = 256
 
 // Apply changes a row in place. It fails if the context ends.
 func (o Op) Apply(ctx context.Context, g Grid, row []float64) error {
+	if o.Func == HistogramQuantile {
+		return ErrNeedsEngine // The floats may be classic buckets.
+	}
 	if o.TakesHistograms() {
 		Fill(row, Absent())
 	}

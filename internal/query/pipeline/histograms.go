@@ -12,8 +12,8 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
-// Rows hold only floats, so a pipeline takes native histograms in three cases: if it sums their rates, as the rows of
-// package buckets; if it takes only their counts and sums; and if it asks only when a series has points.
+// Rows hold only floats, so a pipeline takes native histograms in four cases: if it sums their rates, as the rows of
+// package buckets; if it takes only their counts and sums; if it takes a quantile of each one's rate; and if it asks only when a series has points.
 
 // CanSumHistograms reports whether the pipeline is one for which Histograms may be set: a sum of rates, increases or irates.
 func (p *Pipeline) CanSumHistograms() bool {
@@ -25,8 +25,16 @@ func (p *Pipeline) MakesFloatsOfHistograms() bool { return p.takesTotals() || p.
 
 // TakesRatesOfHistograms reports whether a series of native histograms is for AddHistogramRates.
 func (p *Pipeline) TakesRatesOfHistograms() bool {
-	return p.Histograms || (p.takesTotals() && p.isRate())
+	return p.Histograms || (p.takesTotals() && p.isRate()) || p.TakesQuantiles()
 }
+
+// TakesQuantiles reports whether the pipeline is a quantile of each series' rate, and no more. It takes no floats.
+func (p *Pipeline) TakesQuantiles() bool {
+	return len(p.Stages) == 1 && p.Stages[0].Op.Func == kernel.HistogramQuantile && (p.isRate() || p.Window.Func == "irate")
+}
+
+// OnlyTotals is the K of a sum of histograms that needs only their counts and sums. Earlier releases send the buckets too.
+const OnlyTotals = 1
 
 func (p *Pipeline) isRate() bool { return p.Window.Func == "rate" || p.Window.Func == "increase" }
 
@@ -63,7 +71,12 @@ func (w *Worker) AddHistogramRates(ctx context.Context, series raw.Series, isDel
 	// The mark keeps this metric apart from one of floats that has the same name.
 	w.metric = model.AppendLabel(w.metric, buckets.LayoutLabel, "any")
 	if !w.run.Histograms {
-		if err = w.splitter.Totals(ctx, series, w.run.Stages[0].Op, w.row); err == nil && !kernel.Empty(w.row) {
+		if op := w.run.Stages[0].Op; w.run.TakesQuantiles() {
+			err = w.splitter.Quantile(ctx, series, op.Arg, w.row)
+		} else {
+			err = w.splitter.Totals(ctx, series, op, w.row)
+		}
+		if err == nil && !kernel.Empty(w.row) {
 			w.metrics.Add(w.metric)
 			err = w.runStages(ctx, 1, w.nameless, w.row)
 		}
@@ -72,7 +85,7 @@ func (w *Worker) AddHistogramRates(ctx context.Context, series raw.Series, isDel
 	// The labels that the sum drops are dropped once, and not for each bucket.
 	w.nameless = w.run.Aggregation.Append(w.nameless[:0], w.nameless)
 	grouped := len(w.nameless)
-	err = w.splitter.Split(ctx, series, func(part model.Labels, row []float64) error {
+	err = w.splitter.Split(ctx, series, w.run.Aggregation.K == OnlyTotals, func(part model.Labels, row []float64) error {
 		if kernel.Empty(row) {
 			return nil
 		}

@@ -115,7 +115,7 @@ func (r *Run) NewWorker() (*Worker, error) {
 	// A step of a window takes its value, its bounds, and in a subquery its time and the window's own buffers.
 	const bytesPerStep, bytesPerSubqueryStep = 16, 64
 	w := &Worker{run: r, stages: make([]stageState, len(r.Stages)), maskAt: r.afterSubqueries()}
-	if r.takesTotals() {
+	if r.takesTotals() || r.TakesQuantiles() {
 		w.maskAt = max(w.maskAt, 1) // A histogram has no row until then.
 	}
 	g := r.Grid

@@ -73,7 +73,7 @@ func readStage(r *codec.Reader, steps int) (s Stage) {
 	switch r.Byte() {
 	case opStage:
 		s.Op = readOp(r)
-		valid = s.Op.Valid()
+		valid = s.Op.Valid() || s.Op.Func == kernel.HistogramQuantile
 	case subqueryStage:
 		s.Subquery = &Subquery{Window: readWindow(r), Step: r.Varint()}
 		valid = s.Subquery.Step > 0

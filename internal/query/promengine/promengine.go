@@ -41,6 +41,8 @@ const (
 	AllPlans
 	// HistogramSums are the plans that can take native histograms.
 	HistogramSums
+	// HistogramSumsAndQuantiles are those, and some more that need cluster version 11.
+	HistogramSumsAndQuantiles
 )
 
 // Grid is the request's times.
@@ -126,8 +128,11 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	plans := map[*parser.VectorSelector]Selection{}
 	planner := plan.NewPlanner(ctx)
 	planOf := planner.Plan
-	if r.PushDown == HistogramSums {
+	switch r.PushDown {
+	case HistogramSums:
 		planOf = planner.HistogramSum
+	case HistogramSumsAndQuantiles:
+		planOf = planner.HistogramSumOrQuantiles
 	}
 	if r.PushDown != NoPlans {
 		plan.FindSubplans(&q.statement().Expr, r.Grid(), planOf, func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
