@@ -16,7 +16,7 @@ This is one run of c8a3432e, when every tenant still had eight partitions or mor
 That also ended the run early: senders were stopped five and a half minutes after the zone's return.
 
 Of 672,947 answers none was wrong, and no page was false. **46 of 1,149 pages had not come by the end.** All tenants were then still held by an intake that was behind, so we do not know that they would have come. 1,540 of 11,120 audits were unanswered, most of them cut off by the stop, and the rest found no point missing.
-44 rules reported that their `ALERTS` series had found no room, which we have not traced.
+44 rules reported that their `ALERTS` series had found no room. Nodes were then near their 16 GiB, which is one cause of that, but we have not traced it.
 
 | | Fill | Health | Zone dark | It returns |
 |---|---|---|---|---|

@@ -53,18 +53,19 @@ at() {
 # A zone goes dark by being frozen. Every node counts the whole machine's time as its own machine's.
 rehearse() {
 	local results=$1 port=$2 nodes=$3 parts=$4 urls='' join='' front=127.0.0.1:$(($2 + 200 + $4)) i loads=() failed=0
+	local scheme=http${TIDEMARK_TLS_CERT:+s}
 	shift 4
 	mkdir "$results"
 	export LISTEN=127.0.0.1
 	trap "kill -KILL \$(jobs -p) \$(cat '$results'/node-*.pid) 2>/dev/null || true" EXIT
-	for ((i = port; i < port + nodes; i++)); do urls+=,http://127.0.0.1:$i join+=,127.0.0.1:$((i + 100)); done
+	for ((i = port; i < port + nodes; i++)); do urls+=,$scheme://127.0.0.1:$i join+=,127.0.0.1:$((i + 100)); done
 	local starts=()
 	for ((i = 0; i < nodes; i++)); do
 		starts[i]=$(printf '%q ' "$0" node "$results/data-$i" "$results" 127.0.0.1 $((port + i)) "zone-$((i * 3 / nodes))" "${join#,}" "$front" --memory "${MEMORY:-2GiB}")
 		bash -c "${starts[i]} &"
-		tidemark-lab bench sample --url "http://127.0.0.1:$((port + i))" "$results/samples-$i.gz" &
+		tidemark-lab bench sample --url "$scheme://127.0.0.1:$((port + i))" "$results/samples-$i.gz" &
 	done
-	tidemark init --url "http://127.0.0.1:$port" --wait 2m >&2
+	tidemark init --url "$scheme://127.0.0.1:$port" --wait 2m >&2
 	for ((i = 1; i <= parts; i++)); do
 		"$0" load "$results" "${urls#,}" "127.0.0.1:$((port + 200 + i))" "$front" "$i" "$parts" "$@" &
 		loads+=($!)

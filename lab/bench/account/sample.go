@@ -129,7 +129,14 @@ func (s *sample) readMachine() error {
 // readNode adds nothing if the node does not answer, which is how the sample says so.
 func (s *sample) readNode(client *http.Client, url string) {
 	get := func(path string) (text string, ok bool) {
-		resp, err := client.Get(url + path)
+		req, err := http.NewRequest(http.MethodGet, url+path, nil)
+		if err != nil {
+			return "", false
+		}
+		if token := os.Getenv("TIDEMARK_TOKEN"); token != "" {
+			req.Header.Set("Authorization", "Bearer "+token)
+		}
+		resp, err := client.Do(req)
 		if err != nil {
 			return "", false
 		}
