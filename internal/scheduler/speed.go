@@ -56,12 +56,15 @@ func (p *Process) Overloaded() bool { return p.delays.get() >= Dashboard.terms()
 // It needs no comparison with other nodes, since a load balancer goes by the ratios of the weights. Speed does, and a node
 // knows only the few that share its partitions.
 func (p *Process) Headroom() float64 {
-	return min(max(2*(1-math.Float64frombits(p.lastingPressure.Load())), leastHeadroom), 1)
+	return min(max(2*(1-p.LastingPressure()), leastHeadroom), 1)
 }
+
+// LastingPressure is the average of the pressure over about ten seconds.
+func (p *Process) LastingPressure() float64 { return math.Float64frombits(p.lastingPressure.Load()) }
 
 // notePressure takes a sample. The average is slow beside a load balancer's checks, so that requests do not swing between nodes.
 func (p *Process) notePressure(sample float64) {
-	before := math.Float64frombits(p.lastingPressure.Load())
+	before := p.LastingPressure()
 	p.lastingPressure.Store(math.Float64bits(before + (sample-before)/pressuresAveraged))
 }
 

@@ -39,6 +39,7 @@ func (n *node) assembleScheduler() {
 	n.workTime = worktime.New(n.metrics, machine.Used)
 	n.tasks = append(n.tasks, machine.Run, machine.RunSpeed, n.workTime.Run, func(ctx context.Context) error {
 		for interval := measureEvery; clock.Poll(ctx, interval); {
+			n.memory.SetPressure(machine.LastingPressure())
 			n.memory.Measure()
 			interval = measureIdleEvery
 			if machine.InUse() {

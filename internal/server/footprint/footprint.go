@@ -18,6 +18,9 @@ const (
 	// collections. The shards are outside the heap, which is therefore small and, at
 	// the runtime's usual pace, collected several times a second.
 	roomyHeap = 320 << 20
+	// Marking takes a quarter of the processors, and on a full node that is when queues grow. So as the pressure on
+	// them rises from busyFrom to busyAt, garbage may grow from the size of what is live to busyGarbage times that.
+	busyFrom, busyAt, busyGarbage = 0.3, 0.6, 4
 	// A node of hugeFrom or more has its heap in huge pages, up to half of its memory and hugeHeap. A smaller one cannot
 	// spare the untouched parts of such pages.
 	hugeFrom, hugeHeap = 1 << 30, 4 << 30
@@ -32,6 +35,7 @@ type Gauge struct {
 	// children is the most that the process's children may hold.
 	children atomic.Int64
 
+	pressure    float64
 	percent     int64
 	collectedAt time.Time
 }
@@ -55,6 +59,16 @@ func (g *Gauge) AccountChildren(bytes int64) { g.children.Add(bytes) }
 // Free returns the limit less Used.
 func (g *Gauge) Free() int64 { return max(0, g.limit-g.Used()) }
 
+// SetPressure says for what fraction of the time work has lately waited for a processor. It is for Measure's goroutine.
+func (g *Gauge) SetPressure(pressure float64) { g.pressure = pressure }
+
+// garbagePercent is how much garbage may gather, beside so many live bytes. A busy node takes it only from the first half of its limit.
+func (g *Gauge) garbagePercent(live int64) int64 {
+	busy := min(max((g.pressure-busyFrom)/(busyAt-busyFrom), 0), 1)
+	garbage := max(min(roomyHeap, g.limit/32), min(int64(busy*busyGarbage*float64(live)), g.limit/2-g.Used()))
+	return max(100, 100*garbage/max(live, 16<<20))
+}
+
 // Measure returns the footprint. It also tells the garbage collector how much of the limit is
 // left for it, so that garbage is never what takes the process beyond. One goroutine at a time may call it.
 func (g *Gauge) Measure() int64 {
@@ -67,7 +81,7 @@ func (g *Gauge) Measure() int64 {
 	}
 	// With no headroom at all, the collector would run without pause.
 	debug.SetMemoryLimit(max(g.limit/100*85-u.outside-g.children.Load(), u.runtime+u.runtime/8))
-	if p := max(100, 100*min(roomyHeap, g.limit/32)/max(u.live, 16<<20)); p != g.percent {
+	if p := g.garbagePercent(u.live); p != g.percent {
 		g.percent = p
 		debug.SetGCPercent(int(p))
 	}

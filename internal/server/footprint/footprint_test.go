@@ -22,3 +22,24 @@ func TestWhatWasLetGoStopsCountingInAnIdleProcess(t *testing.T) {
 		require.Less(t, used(), before-burst/2)
 	})
 }
+
+func TestOnlyABusyNodeWithMemoryToSpareLetsMoreGarbageGather(t *testing.T) {
+	const gib = 1 << 30
+	for _, c := range []struct {
+		limit, live int64
+		pressure    float64
+		percent     int64
+	}{
+		{16 * gib, gib, 0.2, 100},
+		{16 * gib, gib, 0.45, 200},
+		{16 * gib, gib, 1, 400},
+		{8 * gib, gib, 1, 200},
+		{2 * gib, gib, 1, 100},
+		{16 * gib, gib / 32, 0, 1000},
+		{16 * gib, gib / 32, 1, 1000},
+	} {
+		g := Gauge{limit: c.limit, pressure: c.pressure}
+		g.used.Store(2 * c.live)
+		require.InDelta(t, c.percent, g.garbagePercent(c.live), 1, "%+v", c)
+	}
+}
