@@ -73,6 +73,7 @@
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
 - [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
+- [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md)
 - [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md)
 - [Harborlight on 96 cores](harborlight.md)
 - [How can thousands of tenants be held without feeding the overload?](heartbeats-in-stages.md)
