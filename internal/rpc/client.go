@@ -121,7 +121,7 @@ func (l *clientConn) run(n *Network, cluster uint64, address string) bool {
 		return false
 	}
 	time.AfterFunc(idleAfter, l.closeIfIdle)
-	l.stop(runConn(l.ctx, watchedConn{conn, l.path}, l.out, func(_ context.Context, f frame) {
+	l.stop(runConn(l.ctx, watchedConn{conn, l.path}, l.out, MaxAnswer, func(_ context.Context, f frame) {
 		if f.kind == kindAsk {
 			l.confirm(f)
 		} else if answer := l.takePending(f.call); answer != nil {

@@ -76,8 +76,11 @@ type Method string
 // A Handler answers a call. Its context ends when the caller gives up.
 type Handler = func(ctx context.Context, from NodeID, body []byte) ([]byte, error)
 
-// MaxBody is the size of the largest message or answer.
+// MaxBody is the size of the largest message or call, and before cluster version 11 of the largest answer.
 const MaxBody = 256 << 20
+
+// MaxAnswer is the size of the largest answer. Only the catalog comes near it.
+const MaxAnswer = 1 << 30
 
 var (
 	// ErrUnreachable means that there is no connection. The call may have been carried out.

@@ -96,7 +96,7 @@ func writeFrames(conn net.Conn, frames []frame) error {
 }
 
 // runConn reads and writes a connection until either direction fails or ctx ends, and then closes it.
-func runConn(ctx context.Context, conn net.Conn, out *sendQueue, receive func(context.Context, frame)) error {
+func runConn(ctx context.Context, conn net.Conn, out *sendQueue, maxBody int, receive func(context.Context, frame)) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var writer sync.WaitGroup
@@ -104,7 +104,7 @@ func runConn(ctx context.Context, conn net.Conn, out *sendQueue, receive func(co
 	writer.Go(func() { stop(out.drain(ctx, conn)) })
 	r := bufio.NewReaderSize(conn, readBuffer)
 	for {
-		f, err := readFrame(r, MaxBody)
+		f, err := readFrame(r, maxBody)
 		if err != nil {
 			stop(err)
 			return context.Cause(ctx)

@@ -55,7 +55,7 @@ func (n *Network) serve(pending *handshake) {
 		return
 	}
 	c := &serverConn{network: n, hello: h, lifeline: n.lifelineOfCaller(h), out: newSendQueue(), opened: time.Now(), calls: map[uint64]*servedCall{}}
-	_ = runConn(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
+	_ = runConn(n.ctx, conn, c.out, MaxBody, c.receive) // The calling side reports failures.
 }
 
 // noteAddress records the address that a member reports for itself, if it differs from the catalog's. When
@@ -173,8 +173,8 @@ func (n *Network) runHandler(ctx context.Context, from NodeID, m Method, body []
 	switch {
 	case err != nil:
 		return nil, &RemoteError{err.Error()}
-	case len(answer) > MaxBody:
-		return nil, &RemoteError{fmt.Sprintf("%s: an answer of %d bytes is over the limit of %d", m, len(answer), MaxBody)}
+	case len(answer) > MaxAnswer:
+		return nil, &RemoteError{fmt.Sprintf("%s: an answer of %d bytes is over the limit of %d", m, len(answer), MaxAnswer)}
 	}
 	return answer, nil
 }

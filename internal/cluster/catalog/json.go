@@ -92,7 +92,7 @@ type jsonWriter struct {
 }
 
 func newJSONWriter(w io.Writer) *jsonWriter {
-	out := &jsonWriter{to: bufio.NewWriter(w)}
+	out := &jsonWriter{to: bufio.NewWriterSize(w, 256<<10)}
 	out.encoder = json.NewEncoder(&out.encoded)
 	return out
 }

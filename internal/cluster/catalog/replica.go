@@ -35,6 +35,7 @@ type Replica struct {
 
 	mu      sync.Mutex
 	state   *state // nil while this node holds no replica
+	dir     vfs.FS
 	recent  recentChanges
 	changed chan struct{}
 }
@@ -61,17 +62,17 @@ func NewReplica(c InitialCluster) *Replica {
 }
 
 // Open is multiraft.Config.Open for Group.
-func (r *Replica) Open(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
+func (r *Replica) Open(_ multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 	s, err := newState(InitialSnapshot(r.initial))
 	if len(from.State) > 0 {
-		s, err = decodeState(from.State)
+		s, err = readSnapshot(dir, from)
 	}
 	if err != nil {
 		return nil, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state = s
+	r.state, r.dir = s, dir
 	r.recent = recentChanges{}
 	return r, nil
 }
@@ -95,11 +96,9 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 
 // Capture implements multiraft.StateMachine.
 func (r *Replica) Capture() func() (multiraft.Snapshot, error) {
-	s, _ := r.snapshot() // The log captures only an open state machine.
-	return func() (multiraft.Snapshot, error) {
-		data, err := s.encode()
-		return multiraft.Snapshot{State: data}, err
-	}
+	s, _ := r.Snapshot() // The log captures only an open state machine.
+	dir := r.dir
+	return func() (multiraft.Snapshot, error) { return s.writeSnapshot(dir) }
 }
 
 // Close drops the state.
@@ -110,7 +109,8 @@ func (r *Replica) Close() {
 	r.recent = recentChanges{}
 }
 
-func (r *Replica) snapshot() (Snapshot, error) {
+// Snapshot returns the state, or an error if the replica is not open.
+func (r *Replica) Snapshot() (Snapshot, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state == nil {
@@ -130,7 +130,7 @@ func (r *Replica) Serve(network *rpc.Network, log Log) {
 }
 
 func (r *Replica) encode() ([]byte, error) {
-	s, err := r.snapshot()
+	s, err := r.Snapshot()
 	if err != nil {
 		return nil, err
 	}

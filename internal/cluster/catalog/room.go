@@ -6,11 +6,13 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Every node holds the whole catalog, copies it several times over to save it, and gets it in one call when it joins
+// Every node saves the whole catalog. It has all of it in memory as it starts, and gets it in one call when it joins
 // or is far behind. So all tenants together have a bounded room in it, and each may hold as much as it leaves free.
 const (
-	// maxRoom and its reserve leave 40 MiB of a call for the rest of the catalog. Only administrators can make that larger, but for maxAllGapBytes.
-	maxRoom = rpc.MaxBody / 4 * 3
+	// maxRoom leaves a node time to encode the catalog and send it within a call's time-out.
+	maxRoom = rpc.MaxAnswer / 2
+	// maxRoomOfV10 and its reserve leave 40 MiB of a message for the rest of the catalog. Only administrators can make that larger, but for maxAllGapBytes.
+	maxRoomOfV10 = rpc.MaxBody / 4 * 3
 	// The room is one of so many parts of the smallest member's memory.
 	memoryParts = 16
 	// A tenant that has no more than the allowance, as for its settings and a small pager or a few rules, may also
@@ -23,6 +25,9 @@ const (
 // room is what a node that proposes a change writes into it as attempt.Room.
 func (s *state) room() int {
 	room := int64(maxRoom)
+	if s.Versions.Current.WritesV10() {
+		room = maxRoomOfV10
+	}
 	for _, m := range s.members {
 		if m.Memory > 0 {
 			room = min(room, m.Memory/memoryParts)

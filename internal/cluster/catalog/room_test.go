@@ -49,6 +49,12 @@ func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing
 	require.Len(t, s.RuleGroups["t0"], 30)
 }
 
+func TestTheRoomGrowsOnceTheUpgradeIsFinalized(t *testing.T) {
+	require.Equal(t, 192<<20, roomyState(t, release.V10, 64<<30).room())
+	require.Equal(t, 512<<20, roomyState(t, release.V11, 64<<30).room())
+	require.Equal(t, 256<<20, roomyState(t, release.V11, 4<<30).room())
+}
+
 func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T) {
 	const room, tenants = 1 << 20, 24
 	s := roomyState(t, release.V9, room*memoryParts)

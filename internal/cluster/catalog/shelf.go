@@ -81,7 +81,7 @@ func (sh *Shelf) Save(s Snapshot, write func(func(io.Writer) error) error, open 
 
 // Share does for the texts of a replica's state what Save has done for the node's copy, where they are the same.
 func (sh *Shelf) Share(r *Replica) {
-	s, err := r.snapshot()
+	s, err := r.Snapshot()
 	if err != nil {
 		return // This node has no replica.
 	}

@@ -183,12 +183,6 @@ type state struct {
 	roomUsed int
 }
 
-// CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
-func CheckSnapshot(data []byte) error {
-	_, err := decodeState(data)
-	return err
-}
-
 func decodeState(data []byte) (*state, error) {
 	var s Snapshot
 	if err := json.Unmarshal(data, &s); err != nil {

@@ -128,7 +128,9 @@ func (t Text) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON reads what MarshalJSON has written.
 func (t *Text) UnmarshalJSON(value []byte) error {
 	var encoded string
-	if err := json.Unmarshal(value, &encoded); err != nil {
+	if len(value) >= 2 && value[0] == '"' && bytes.IndexByte(value, '\\') < 0 {
+		encoded = string(value[1 : len(value)-1]) // Scanning it once more would take longer than decoding it.
+	} else if err := json.Unmarshal(value, &encoded); err != nil {
 		return err
 	}
 	stored, packed, err := decodeStored(encoded)

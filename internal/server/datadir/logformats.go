@@ -37,7 +37,7 @@ func checkEntry(g multiraft.Group, entry []byte) error {
 
 func checkSnapshot(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) error {
 	if g == catalog.Group {
-		return catalog.CheckSnapshot(from.State)
+		return catalog.CheckSnapshot(dir, from)
 	}
 	return partition.CheckSnapshot(dir, from)
 }

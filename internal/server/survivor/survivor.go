@@ -128,9 +128,9 @@ func (s *survivor) read() error {
 		return err
 	}
 	// Without a replica that can be read, the copy is all that this node has to offer.
-	state, err := multiraft.Replay(self, s.logs, catalog.Group, catalog.NewReplica(saved.InitialCluster).Open)
-	if err == nil {
-		if err := json.Unmarshal(state, &s.logged); err != nil {
+	replica := catalog.NewReplica(saved.InitialCluster)
+	if replayed, _ := multiraft.ReplayEach(self, s.logs, []multiraft.Group{catalog.Group}, replica.Open); len(replayed) > 0 {
+		if s.logged, err = replica.Snapshot(); err != nil {
 			return err
 		}
 	}
