@@ -81,6 +81,7 @@ func (e *Engine) EvaluateBatch(ctx context.Context, id string, requests []Reques
 // chooseBatch returns the requests that are expected to fit in a batch, and all their scans in order.
 func chooseBatch(requests []Request, keys tenant.TagKeys, o *Options) (queries []batched, tasks []scan.Task) {
 	room := int64(maxBatchPoints / 2)
+	queries, tasks = make([]batched, 0, len(requests)), make([]scan.Task, 0, 2*len(requests))
 	for i, q := range requests {
 		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
 		grid := s.grid()

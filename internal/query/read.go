@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -523,6 +524,9 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 	return fanout.Job[*scan.Reply]{
 		Replicas: replicas, Cost: cost, Large: large, Placement: placement, Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
+			if c.Node == r.cfg.Network.Self() {
+				scheduler.GrowStack() // The scan runs on this goroutine.
+			}
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))
 			for i, p := range c.Partitions {

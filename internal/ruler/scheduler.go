@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/plan"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -346,6 +347,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		defer st.noteAdmitted()
 		defer st.leavePassPlace()
 		time.Sleep(pause)
+		scheduler.GrowStack()
 		due, err := st.runGuarded(j.owner.ctx)
 		return func() { s.finish(ctx, j, st, due, err) }
 	})

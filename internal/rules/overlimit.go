@@ -15,11 +15,13 @@ import (
 // No limit of Tidemark's silences a rule unnoticed. An alerting rule keeps the alerts that fit, and a recording rule owes
 // its window. Either gets an error that begins with the text of errOverLimit, from which the ruler raises a notice.
 
-var errOverLimit = errors.New("over a limit")
+const overLimit = "over a limit"
+
+var errOverLimit = errors.New(overLimit)
 
 // OverLimit returns the cause in a rule's error, if that is a limit of Tidemark's.
 func OverLimit(ruleError string) (cause string, ok bool) {
-	return strings.CutPrefix(ruleError, errOverLimit.Error()+": ")
+	return strings.CutPrefix(ruleError, overLimit+": ")
 }
 
 func overLimitf(format string, args ...any) error {

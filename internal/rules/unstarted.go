@@ -22,7 +22,7 @@ const (
 
 // WithholdsPages reports whether a rule's error says that an alert would fire if there were room for it.
 func WithholdsPages(ruleError string) bool {
-	return strings.HasPrefix(ruleError, errOverLimit.Error()+": max_alert_state_bytes") && strings.Contains(ruleError, wouldFire)
+	return strings.HasPrefix(ruleError, overLimit+": max_alert_state_bytes") && strings.Contains(ruleError, wouldFire)
 }
 
 // Unstarted follows a sample of the alerts that lack room through their `for`. Losing it only starts that again.

@@ -56,6 +56,9 @@ func newText(plain, stored []byte, packed bool) Text {
 // IsZero reports whether the text is empty.
 func (t Text) IsZero() bool { return t.body == nil }
 
+// IsCompressed reports whether it is stored so, which only those from cluster version 11 on can be.
+func (t Text) IsCompressed() bool { return !t.IsZero() && t.body.packed }
+
 // Equal reports whether two texts have the same bytes, however they are stored.
 func (t Text) Equal(other Text) bool {
 	if t.IsZero() || other.IsZero() {

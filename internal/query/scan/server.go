@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -89,7 +88,7 @@ var errReplaced = errors.New("a replica was removed while it was being read")
 
 // Serve is the handler of Method. After an error, another node may do better.
 func (s *Server) Serve(ctx context.Context, from rpc.NodeID, body []byte) (answer []byte, _ error) {
-	growStack()
+	scheduler.GrowStack()
 	q, err := DecodeRequest(body)
 	if err != nil {
 		return nil, err
@@ -142,15 +141,6 @@ func (s *Server) serve(ctx context.Context, q *Request) (_ []byte, err error) {
 			reply.Lost = append(reply.Lost, damage.Partition)
 		}
 	}
-}
-
-// growStack gives a new goroutine the stack that a scan needs, while there is little on it to copy.
-// Left to grow by itself, the stack is copied three times, which is a tenth of the cost of a small scan.
-//
-//go:noinline
-func growStack() {
-	var frame [12 << 10]byte
-	runtime.KeepAlive(&frame)
 }
 
 // read completes a reply from the partitions that have not been refused.
