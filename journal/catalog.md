@@ -41,7 +41,7 @@ may evaluate it, while every node holds it. Four nodes of 512 MiB with one repli
 
 The bound is a sixteenth of the smallest node's memory, and 192 MiB at most. It is shared like all else: a tenant may hold what it leaves free. A tenant with under 4 KiB may also use a reserve of another eighth, so that a few large ones cannot stop a newcomer.
 At first those 4 KiB were simply not counted. That was wrong: for 30,000 tenants they come to 117 MiB, which together with the room is more than a call.
-The benchmark's 400,000 rules for Harborlight count as 145 MiB, so they fit, on nodes of 2.3 GiB or more. Many more would need the catalog to be sent in pieces after all.
+The benchmark's 400,000 rules for Harborlight count as 145 MiB, so they fit, on nodes of 2.3 GiB or more. Many more would need the catalog to be sent in pieces after all. [Version 11 has more room](rules-on-the-shelf.md).
 The same test now peaks at 268 to 431 MiB, much of which is garbage that the collector has no reason to hurry over.
 
 Three places also multiplied the catalog. A node that could not catch up asked up to 16 others for theirs at once, a copy could fetch three at once, and each node that asked was sent an encoding of its own.

@@ -1,7 +1,7 @@
 # Must every node hold all rules?
 
 **Problem.** In a run of Harborlight on 24 machines each node had 85 to 103 MB of rules' text in its heap, 48 MB in the buffer with which it saved the catalog, and about 60 MB of tenants' records.
-The 400,000 rules took 145 of the catalog's 192 MiB of room, so twice as many were refused. The plan was to move the text to each tenant's partition. **It stays in the catalog, compressed, and leaves the heap for the disk.**
+The 400,000 rules took 145 of the catalog's 192 MiB of room, so twice as many were refused. The plan was to move the text to each tenant's partition. **It stays in the catalog, compressed, and leaves the heap for the disk. The ceiling is eight times as high, and is not gone.**
 
 **Invariant.** Every saved catalog, snapshot of its log, backup and copy that is sent has the text of every acknowledged group, as before. Only where a running node keeps the bytes has changed.
 
@@ -32,3 +32,33 @@ It keeps the texts of each tenant that has a group on one of its replicas. A pla
 | Which hash lets two tenants share a text | SHA-256 | XXH3, whose collisions a tenant could make |
 
 A seeded test plays edits, deletions, moves of replicas, failed saves and copies that are replaced, against a plain map of what was acknowledged.
+It does not cover the bucket or `recover`, whose own tests pass unchanged.
+
+**More room.** The log's snapshot is now a file, which is written and sent in pieces, and an answer between nodes may have 1 GiB. The room went from 192 to 512 MiB.
+
+## What each gains
+
+One process made the benchmark's groups for 30,000 tenants, and held them as one of 24 nodes would, with one partition for each tenant. The heap is that of the decoded catalog, tenants' records included. Each row is one run.
+
+| Rules | Text | Room, MiB | Saved, MB | Heap, MB | With the shelf | A save, processor seconds |
+|---|---|---|---|---|---|---|
+| 400,000 thresholds | plain | 145 | 131 | 129 | 46 | 1.8 |
+| | compressed | 62 | 44 | 58 | **37** | 0.8 |
+| 800,000 thresholds | compressed | 90 | 70 | 81 | 44 | 1.4 |
+| 800,000 of the real mix | plain | 311 | 301 | 266 | 67 | 3.1 |
+| | compressed | 100 | 80 | 89 | **45** | 0.9 |
+
+The benchmark's text flatters compression, since its rules are made from a dozen patterns and have no prose. The shelf does not depend on that.
+Tenants are now also written one at a time, which should remove the 48 MB buffer. We did not measure that by itself.
+
+## What is left of the ceiling
+
+A node that starts or joins decodes the whole catalog before it shelves anything, and a backup and the bucket's copy are each one piece of JSON. Three nodes, with a room full of random text, on a busy machine:
+
+| Room | A wiped node has all groups again after | A restart | Most resident, GiB |
+|---|---|---|---|
+| 768 MiB | 51 s | Not run | 4.6 |
+| **512 MiB** | 27 s | 46 s | 5.5 |
+
+The call that brings a newcomer the catalog has 30 s. We first chose 768 MiB, and took it back, since a slower machine might then never join. That leaves about four million rules like the benchmark's, or ten times Harborlight.
+To have no ceiling, a node must save only what has changed, and fetch texts by their hash. By then the tenants' own records, at 2 KB each on every node, would be the next one, wherever the rules are.
