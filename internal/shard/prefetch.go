@@ -67,7 +67,7 @@ func (sh *Shard) prefetchRead(slots []uint32) {
 	if sh.closed {
 		return
 	}
-	sh.table.PrefetchRowNumbers(slots)
+	sh.table.PrefetchSlots(slots)
 	for _, g := range sh.heads {
 		g.PrefetchStreams(slots)
 	}

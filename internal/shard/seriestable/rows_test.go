@@ -96,7 +96,8 @@ func requireRecords(t *testing.T, table *Table, want map[uint32]Record) {
 		held, other := []uint32{slot, slot}, []uint32{slot}
 		table.KeepHeld(held, rec.Tenant, []uint64{rec.Key.Serial(), rec.Key.Serial() + 1})
 		table.KeepHeld(other, rec.Tenant+1, []uint64{rec.Key.Serial()})
-		if *rec != want[slot] || !table.HasKey(slot, rec.Key) || held[0] != slot || held[1] != NoSlot || other[0] != NoSlot {
+		hasOnlyItsKey := table.HasKey(slot, rec.Key) && !table.HasKey(slot, rec.Key+1) && !table.HasKey(slot, rec.Key^1<<serialBits)
+		if *rec != want[slot] || !hasOnlyItsKey || held[0] != slot || held[1] != NoSlot || other[0] != NoSlot {
 			t.Fatalf("slot %d has %+v, not %+v, and is held as %v and %v", slot, *rec, want[slot], held, other)
 		}
 		if slot%16 == 0 && rec.Via != 0 && !table.LivingFrom(Lifetime{First: rec.Lifetime.Last}).Passes(slot) {

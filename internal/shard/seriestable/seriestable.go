@@ -189,9 +189,14 @@ func (r *Table) PrefetchFind(ids []model.SeriesID) {
 
 // Prefetch begins to fetch the records of some slots, which may be out of date.
 func (r *Table) Prefetch(slots []uint32) {
+	r.PrefetchSlots(slots)
+	r.PrefetchRows(slots)
+}
+
+// PrefetchSlots is the first half of Prefetch.
+func (r *Table) PrefetchSlots(slots []uint32) {
 	r.PrefetchRowNumbers(slots)
 	r.names.PrefetchAll(slots)
-	r.PrefetchRows(slots)
 }
 
 // PrefetchRowNumbers begins to fetch what PrefetchRows has to wait for.
@@ -261,12 +266,12 @@ func (r *Table) Get(slot uint32) (rec Record) {
 // Trail is Get for that part of the record.
 func (r *Table) Trail(slot uint32) Trail { return r.rowAt(slot).Trail }
 
-// HasKey reports whether a slot still belongs to the series with this key. No two have one serial number.
+// HasKey reports whether a slot still belongs to the series with this key.
 func (r *Table) HasKey(slot uint32, key Key) bool { return r.rowOfKey(slot, key) != nil }
 
 func (r *Table) rowOfKey(slot uint32, key Key) *row {
 	if slot < r.rowOf.Len() {
-		if in := r.rowAt(slot); in.members > 0 && in.serialOf(slot) == key.Serial() {
+		if in := r.rowAt(slot); in.members > 0 && JoinKey(r.names.At(slot).metric, in.serialOf(slot)) == key {
 			return in
 		}
 	}
