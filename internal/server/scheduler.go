@@ -67,6 +67,7 @@ func (n *node) chargeSeries(store *shard.Store) {
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		for clock.Poll(ctx, chargeSeriesEvery) {
 			n.budget.SetOwed(store.Owed())
+			store.KeepSpare(!n.budget.NeedsHoldings())
 			if n.budget.NeedsHoldings() {
 				n.budget.SetHoldings(store.Holdings())
 			} else {

@@ -74,6 +74,7 @@ func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.
 		cfg.Blocks, _ = newBlockStore(tb, dir, nil)
 	}
 	n.cfg, n.store = cfg, New(cfg)
+	n.store.KeepSpare(true)
 	for p := 0; p < partitions; p += 2 {
 		require.NoError(tb, dir.MkdirAll(fmt.Sprint(p)))
 		sh, err := n.store.Open(model.Partition(p), vfs.Sub(dir, fmt.Sprint(p)), nil)

@@ -34,6 +34,10 @@ func (s *Store) Owed() (bytes int64) {
 	return bytes
 }
 
+// KeepSpare says whether the node has room to keep the memory of old heads for new ones. That is at most a third of what
+// the heads take, and is given back at once if there is no room.
+func (s *Store) KeepSpare(roomy bool) { s.headPool.KeepSpare(roomy) }
+
 // Holdings says what each tenant's series take, with their part of Owed.
 func (s *Store) Holdings() map[string]budget.Holding {
 	s.mu.RLock()

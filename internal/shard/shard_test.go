@@ -73,7 +73,7 @@ func TestABurstGivesItsMemoryBackAndStaysReadable(t *testing.T) {
 	sh.Forget(start + 2*hour)
 	snapshotNow(t, sh)
 	require.Zero(t, store.Stats().Series)
-	require.Zero(t, store.pool.Lent())
+	require.Zero(t, store.pool.Lent()+store.headPool.Lent())
 	require.Equal(t, 990, countPoints(t, store, everything("quiet")))
 }
 

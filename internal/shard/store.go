@@ -115,7 +115,9 @@ type Config struct {
 type Store struct {
 	cfg     Config
 	metrics *metrics
-	pool    slab.Pool
+	// Heads come and go, so their pages are kept out of the frames of what stays.
+	pool, headPool slab.Pool
+
 	indexed atomic.Int64 // series
 	keeper  *index.Keeper
 	finders sync.Pool

@@ -13,4 +13,5 @@ const (
 func pageSize() int           { return heapLimit }
 func reserve(size int) []byte { return make([]byte, size) }
 func discard(b []byte)        { clear(b) }
+func collapse([]byte)         {}
 func adviseHuge([]byte, bool) {}

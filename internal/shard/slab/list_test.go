@@ -14,7 +14,9 @@ func TestListsThatShareAPoolAgreeWithSlices(t *testing.T) {
 	var pool Pool
 	var lists [5]List[element]
 	var models [5][]uint64
-	for range 300 {
+	for step := range 300 {
+		share := []int{spareShare, roomyShare}[step/40%2]
+		pool.KeepSpare(share == roomyShare)
 		n := rng.IntN(len(lists))
 		l, length := &lists[n], rng.Uint32N(1<<rng.IntN(15))
 		switch op := rng.IntN(4); {
@@ -41,7 +43,7 @@ func TestListsThatShareAPoolAgreeWithSlices(t *testing.T) {
 			}
 		}
 		require.True(t, slices.Equal(models[n], got))
-		require.LessOrEqual(t, pool.pages.spare, pool.pages.used/spareShare+pagesPerFrame)
+		require.LessOrEqual(t, pool.pages.spare, pool.pages.used/share+pagesPerFrame)
 	}
 	for i := range lists {
 		lists[i].Free(&pool)

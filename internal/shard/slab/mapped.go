@@ -5,6 +5,8 @@ package slab
 import (
 	"fmt"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -33,6 +35,9 @@ func adviseHuge(b []byte, huge bool) {
 	}
 	_ = syscall.Madvise(b, advice) // Kernels without huge pages refuse it.
 }
+
+// collapse makes a frame a huge page now, where the kernel would get to it in minutes or hours. Linux before 6.1 refuses.
+func collapse(b []byte) { _ = syscall.Madvise(b, unix.MADV_COLLAPSE) }
 
 // discard leaves b zero.
 func discard(b []byte) {

@@ -14,14 +14,15 @@ const (
 	pagesPerFrame = frameBytes / PageBytes
 	// The first few frames stay in small pages, so that a node with little data takes little memory.
 	smallFrames = 4
-	// At most one page is kept for reuse for every so many in use.
-	spareShare = 64
+	// At most one page is kept for reuse for every so many in use, or with memory to spare, for every roomyShare.
+	spareShare, roomyShare = 64, 3
 )
 
 // pages hands out the pages of Lists. They are all of one size, so they fill frames without gaps, and a frame can be a huge
 // page at no cost in memory. The lowest frames are filled first, and the highest are given back to the system first.
 //
-// Every snapshot frees a head and begins another. Keeping a few pages for that spares a page fault for each 4 KiB.
+// Every snapshot frees a head, whose pages lie a few in each frame, and begins another. Giving those back would break up
+// every huge page, so they are kept for the next head if there is room. See journal/huge-pages-that-last.md.
 type pages struct {
 	mu        sync.Mutex
 	unframed  []byte
@@ -30,6 +31,7 @@ type pages struct {
 	firstFree int             // no frame before it has a free page
 	used      int
 	spare     int // free, and in memory
+	roomy     bool
 }
 
 type frame struct {
@@ -64,17 +66,21 @@ func (s *pageSet) pop() (page int, ok bool) {
 
 // take returns a page of zeros.
 func (p *pages) take() unsafe.Pointer {
-	page := p.choose()
+	page, mended := p.choose()
 	clear(page)
+	if mended != nil {
+		collapse(mended)
+	}
 	return unsafe.Pointer(&page[0])
 }
 
-func (p *pages) choose() []byte {
+// choose also returns a frame that is whole again, and should be made a huge page at once.
+func (p *pages) choose() (_, mended []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.used++
 	if !offHeap {
-		return make([]byte, PageBytes)
+		return make([]byte, PageBytes), nil
 	}
 	for ; ; p.firstFree++ {
 		if p.firstFree == len(p.frames) {
@@ -82,22 +88,23 @@ func (p *pages) choose() []byte {
 		}
 		f := &p.frames[p.firstFree]
 		// A frame that is partly in memory would be filled up by the kernel if it were advised to be huge.
-		if !f.huge && p.firstFree >= smallFrames && (f.absent == pageSet{} || f.absent == allPages()) {
-			f.huge = true
+		mayBeHuge := !f.huge && p.firstFree >= smallFrames
+		if mayBeHuge && f.absent == allPages() {
+			f.spare, f.absent, f.huge = f.absent, pageSet{}, true
 			adviseHuge(f.bytes, true)
-			if f.absent == allPages() {
-				f.spare, f.absent = f.absent, pageSet{}
-				p.spare += pagesPerFrame
-			}
+			p.spare += pagesPerFrame
 		}
 		page, ok := f.spare.pop()
 		if ok {
 			p.spare--
-		} else {
-			page, ok = f.absent.pop()
+		} else if page, ok = f.absent.pop(); ok && mayBeHuge && f.absent == (pageSet{}) {
+			f.huge = true
+			if adviseHuge(f.bytes, true); p.roomy { // Otherwise the next snapshot would break it up again.
+				mended = f.bytes
+			}
 		}
 		if ok {
-			return f.bytes[page*PageBytes:][:PageBytes]
+			return f.bytes[page*PageBytes:][:PageBytes], mended
 		}
 	}
 }
@@ -127,11 +134,27 @@ func (p *pages) give(page unsafe.Pointer) {
 	p.frames[number].spare.add(int(uintptr(page) % frameBytes / PageBytes))
 	p.firstFree = min(p.firstFree, number)
 	p.spare++
-	if p.spare <= p.used/spareShare {
+	p.trim()
+}
+
+// KeepSpare says whether there is room for keeping more of the freed pages. Until it is called there is not.
+func (p *Pool) KeepSpare(roomy bool) {
+	p.pages.mu.Lock()
+	defer p.pages.mu.Unlock()
+	p.pages.roomy = roomy
+	p.pages.trim()
+}
+
+func (p *pages) trim() {
+	most := p.used / spareShare
+	if p.roomy {
+		most = p.used / roomyShare
+	}
+	if p.spare <= most {
 		return
 	}
 	// Going well below the limit keeps this from being a call to the system for every page.
-	for last := len(p.frames) - 1; p.spare > p.used/spareShare/2; last-- {
+	for last := len(p.frames) - 1; p.spare > most/2; last-- {
 		p.spare -= p.frames[last].discardSpare()
 	}
 }
