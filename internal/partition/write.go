@@ -94,7 +94,7 @@ func (r *Replica) applyWriteInPeriod(in *codec.Reader) (results []BatchResult, _
 }
 
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
-// encoded by hand: its batches are decoded in place, without allocating.
+// encoded by hand: its batches are decoded in place.
 func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)

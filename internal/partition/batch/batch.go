@@ -5,7 +5,7 @@
 // partition has reported as unknown. A leader that knows all the series names them by their serial numbers instead,
 // which every replica has given alike. Decoding returns every value bit for bit.
 //
-// The format is written by hand because every point passes through it, and it must decode without allocating.
+// The format is written by hand because every point passes through it, and it must decode points without allocating.
 // docs/formats/batch.md describes it.
 package batch
 
@@ -139,7 +139,6 @@ type Batch struct {
 	encodedPoints []byte
 	points        []model.Point
 	histograms    []model.Histogram
-	tenants       map[string]string
 }
 
 // Empty reports whether the batch only names series, and has no point of any.
@@ -178,7 +177,9 @@ func (p *Batch) Decode(data []byte) error {
 
 func (p *Batch) readSeries(r *codec.Reader, version byte) {
 	r.Version(version)
-	p.Tenant = p.intern(r.Bytes())
+	if name := r.Bytes(); string(name) != p.Tenant {
+		p.Tenant = string(name) // Looking it up among thousands would take two cache misses.
+	}
 	p.ShardSize = int(r.Uvarint() & math.MaxInt32)
 	p.Sender = model.SenderTag(r.Uvarint() % (1 << model.SenderTagBits))
 	p.Series, p.Serials, p.Labelled = p.Series[:0], p.Serials[:0], 0
@@ -207,21 +208,4 @@ func (p *Batch) readSeries(r *codec.Reader, version byte) {
 func (p *Batch) makeSeries(count int) {
 	p.Series = slices.Grow(p.Series[:0], count)[:count]
 	clear(p.Series)
-}
-
-// intern spares an allocation for each batch of a tenant seen before.
-func (p *Batch) intern(name []byte) string {
-	const mostTenants = 4096
-	if string(name) == p.Tenant {
-		return p.Tenant
-	}
-	tenant, ok := p.tenants[string(name)]
-	if !ok {
-		if p.tenants == nil || len(p.tenants) >= mostTenants {
-			p.tenants = map[string]string{}
-		}
-		tenant = string(name)
-		p.tenants[tenant] = tenant
-	}
-	return tenant
 }

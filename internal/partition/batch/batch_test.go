@@ -138,12 +138,12 @@ func TestBytesPerPoint(t *testing.T) {
 	}
 }
 
-func TestNothingIsAllocatedOnceWarm(t *testing.T) {
+func TestOnlyANewTenantsNameIsAllocatedOnceWarm(t *testing.T) {
 	batch := evenBatch(60, 3, func(i int) float64 { return float64(i) / 4 })
 	var p Batch
 	var data []byte
-	require.Zero(t, testing.AllocsPerRun(100, func() {
-		for _, tenant := range [...]string{"one", "another"} {
+	require.Equal(t, 2.0, testing.AllocsPerRun(100, func() {
+		for _, tenant := range [...]string{"one", "one", "another"} {
 			data = Append(data[:0], tenant, 8, 0, batch)
 			_ = p.Decode(data)
 		}
