@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -25,8 +27,15 @@ const (
 func pagerCommand(c *invocation) *cobra.Command {
 	apply := action("apply FILE [TEMPLATE...]", "Set the routes and receivers, from an Alertmanager configuration", 1, many, c.applyPager)
 	apply.Example = "  tidemark pager apply alertmanager.yml templates/*.tmpl"
-	test := action("test [LABEL=VALUE...]", "Fire an alert with these labels, which resolves by itself", 0, many, c.testPager)
-	test.Example = "  tidemark pager test team=db severity=page"
+	var receiver string
+	test := action("test [LABEL=VALUE...]", "Fire an alert with these labels, which resolves by itself", 0, many, func(args []string) error {
+		if receiver != "" {
+			return c.tryReceiver(receiver, args)
+		}
+		return c.testPager(args)
+	})
+	test.Flags().StringVar(&receiver, "receiver", "", "instead notify this receiver at once, past all routes, and say whether it took that")
+	test.Example = "  tidemark pager test team=db severity=page\n  tidemark pager test --receiver on-call"
 
 	cmd := action("pager", "Set up a tenant's own routes and receivers, and see whether they work", 0, 0, c.pagerStatus)
 	cmd.AddCommand(
@@ -172,6 +181,25 @@ func (c *invocation) testPager(args []string) error {
 	return c.show(alert, func(t table) {
 		t.printf("It fires, and pages after its route's group_wait. \"tidemark pager\" then shows whether the receiver took it.")
 	})
+}
+
+func (c *invocation) tryReceiver(name string, labels []string) error {
+	if len(labels) > 0 {
+		return misuse("labels choose a route, and --receiver passes all routes; give one or the other")
+	}
+	trials, err := call[[]pagerapi.Trial](c, http.MethodPost, pagerapi.TrialPath+"?receiver="+url.QueryEscape(name), nil)
+	if err != nil {
+		return err
+	}
+	err = c.show(trials, func(t table) {
+		for _, trial := range trials {
+			t.row(trial.Integration, cmp.Or(trial.Error, "took the test"))
+		}
+	})
+	if err == nil && (len(trials) == 0 || slices.ContainsFunc(trials, func(t pagerapi.Trial) bool { return t.Error != "" })) {
+		return attention("%s has an integration that fails, or has none", name)
+	}
+	return err
 }
 
 // postJSON is call for a route that answers with no body.

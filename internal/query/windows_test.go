@@ -31,6 +31,7 @@ var longRules = []string{
 	`changes(level[15m])`,
 	`delta(n[15m])`,
 	`count_over_time(n[15m])`,
+	`ts_of_last_over_time(n[15m])`,
 	`first_over_time(n[15m]) + last_over_time(n[15m])`,
 	`absent_over_time(n{host="3"}[6m])`,
 	`max_over_time(rate(n[10m])[2m:30s])`,

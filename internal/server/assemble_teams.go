@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"net/http"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/historyapi"
 	"github.com/harborlight/tidemark/internal/api/insight"
 	"github.com/harborlight/tidemark/internal/api/promapi"
+	"github.com/harborlight/tidemark/internal/api/starter"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -46,6 +48,13 @@ func (n *node) assembleBudgets(service *containment.Service) {
 	}
 	n.tasks = append(n.tasks, budgets.Run)
 	n.serveAs(catalog.Query, budgetapi.Routes(budgetapi.Config{Tenant: n.catalog.Tenant, Survey: service.Survey}))
+}
+
+func (n *node) assembleStarter(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
+	n.serveAs(catalog.Query, n.dated(starter.Routes(starter.Config{
+		Engine: engine, Tenant: n.catalog.Tenant, Sync: n.catalog.Sync, Outlooks: watermarks.Outlooks, Write: writer.Write,
+		ExternalURL: n.cfg.ExternalURL, NeedsToken: n.cfg.AdminToken != "", Clock: n.time,
+	}), http.MethodPost))
 }
 
 // recordedMetrics returns those that a tenant's rules write.

@@ -32,14 +32,19 @@ import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
+import { Scopes } from "./rights";
 import { ProviderSignIn, finishSignIn } from "./signin";
+import { HostsPage } from "./start/hosts";
+import { StartPage } from "./start/start";
 
 const pages: Record<string, string> = {
   "/": "Explore",
   "/dashboards": "Dashboards",
   "/alerts": "Alerts",
+  "/hosts": "Hosts",
   "/cluster": "Cluster",
   "/tenant": "Tenant",
+  "/start": "Get started",
 };
 
 /** The item of the navigation that this page belongs to. */
@@ -68,8 +73,11 @@ function Frame() {
   const implied = token.get() && !tenantID() && tenant.value?.id;
   useEffect(() => void (implied && go(here({ tenant: implied }), "replaceState")), [implied]);
   const denial = [401, 403].includes(watermark.failure?.status ?? 0) ? watermark.failure : undefined;
+  const scopes = useGet<{ scopes: string[] }>("/api/v1/status/caller", 60).value?.scopes;
+  const isNew = tenant.failure?.status === 404 || tenant.value?.usage.rules === 0;
+  const isOffered = (to: string) => to === section() || to !== "/start" || isNew;
   return (
-    <>
+    <Scopes.Provider value={scopes}>
       <header class="top">
         <Link class="brand" to={page("/")}>
           <img src={mark} alt="" width="22" height="22" /> Tidemark
@@ -77,11 +85,13 @@ function Frame() {
         {!denial && (
           <>
             <nav>
-              {Object.entries(pages).map(([to, name]) => (
-                <Link to={page(to)} current={to === section()}>
-                  {name}
-                </Link>
-              ))}
+              {Object.entries(pages)
+                .filter(([to]) => isOffered(to))
+                .map(([to, name]) => (
+                  <Link to={page(to)} current={to === section()}>
+                    {name}
+                  </Link>
+                ))}
             </nav>
             <WatermarkStatus live={watermark} noTenant={tenant.failure?.status === 404} />
             <span class="zone muted small">Times in {zone()}</span>
@@ -95,7 +105,7 @@ function Frame() {
         {denial && <SignIn denial={denial} />}
         {(!denial || hasUnsavedChanges()) && <Page watermark={watermark} tenant={tenant} />}
       </main>
-    </>
+    </Scopes.Provider>
   );
 }
 
@@ -123,6 +133,10 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
       return <QueriesPage />;
     case "/budgets":
       return <BudgetsPage />;
+    case "/start":
+      return <StartPage />;
+    case "/hosts":
+      return <HostsPage />;
     case "/cost":
       return <CostPage />;
     default:

@@ -51,6 +51,7 @@ func (a *Authorizer) Routes() []rest.Route {
 		{Pattern: "POST /admin/tokens/adopt", Scope: rest.Admin, Serve: a.adoptAny},
 		{Pattern: "DELETE /admin/people/{name}", Scope: rest.Admin, Serve: a.revokePerson},
 		{Pattern: "POST /api/v1/tokens/adopt", Scope: rest.Manage, Serve: a.adoptOf},
+		{Pattern: "GET /api/v1/status/caller", Scope: rest.Read, Serve: a.showRights},
 		{Pattern: "GET /api/v1/tokens", Scope: rest.Manage, Serve: a.listOf},
 		{Pattern: "POST /api/v1/tokens", Scope: rest.Manage, Serve: a.issueOwn},
 		{Pattern: "DELETE /api/v1/tokens/{id}", Scope: rest.Manage, Serve: a.revokeOf},

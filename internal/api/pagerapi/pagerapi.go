@@ -85,6 +85,7 @@ func Routes(cfg Config) []rest.Route {
 		route("DELETE /api/v1/alerts", rest.Rules, a.deleteConfig),
 		route("GET "+v2+"/status", rest.Rules, a.status),
 		route("GET "+v2+"/receivers", rest.Read, a.receivers),
+		route("POST "+TrialPath, rest.Rules, a.tryReceiver),
 		route("GET "+v2+"/alerts", rest.Read, a.listAlerts),
 		route("GET "+v2+"/alerts/groups", rest.Read, a.listGroups),
 		route("POST "+v2+"/alerts", rest.Rules, a.postAlerts),

@@ -19,7 +19,7 @@ func runOf(function string) outline.Run {
 		return outline.Rising
 	case "changes":
 		return outline.Level
-	case "delta", "count_over_time", "present_over_time", "first_over_time", "last_over_time":
+	case "delta", "count_over_time", "present_over_time", "first_over_time", "last_over_time", "ts_of_last_over_time":
 		return outline.Any
 	}
 	return 0

@@ -1,18 +1,13 @@
 import { useState } from "preact/hooks";
-import { Failure, call, request, unchangedSince, unlessMissing } from "../api";
+import { Failure, request } from "../api";
 import { clock, sentence } from "../format";
 import { useLeavingGuard } from "../leaving";
 import { useAction, useLive } from "../live";
 import { Refused } from "../forms";
 import { Await, Notice, Panel, Status } from "../parts";
+import { useMay } from "../rights";
+import { NewReceiver, TestButton, configPath, fetchConfig, useReceivers, type Receiver } from "./new-receiver";
 import { Tabs } from "./tabs";
-
-const path = "/alertmanager/config";
-
-interface Receiver {
-  name: string;
-  integrations?: { name: string; failingSince?: string; lastNotifyAttemptError?: string; lastNotified?: string }[];
-}
 
 const example = `alertmanager_config: |
   route:
@@ -24,16 +19,10 @@ const example = `alertmanager_config: |
         - url: https://example.com/hook
 `;
 
-/** Its text is undefined if the tenant has none. */
-export async function fetchConfig(tenant?: string) {
-  const response = await request(path, {}, tenant).catch(unlessMissing);
-  return { text: await response?.text(), headers: unchangedSince(response) };
-}
-
 export function Receivers() {
   const [changes, setChanges] = useState(0);
   const config = useLive(`${changes}`, 0, () => fetchConfig());
-  const health = useLive(`${changes}`, 10, (signal) => call<Receiver[]>("/alertmanager/api/v2/receivers", signal));
+  const health = useReceivers(changes);
   return (
     <>
       <Tabs />
@@ -50,12 +39,24 @@ export function Receivers() {
           }
         </Await>
       )}
-      <Await live={config}>{({ text }) => <Form saved={text} done={() => setChanges(changes + 1)} />}</Await>
+      <Await live={config}>
+        {({ text }) => (
+          <>
+            <Panel title="Add a receiver">
+              <div class="form">
+                <NewReceiver first={text === undefined} done={() => setChanges(changes + 1)} />
+              </div>
+            </Panel>
+            <Form saved={text} done={() => setChanges(changes + 1)} />
+          </>
+        )}
+      </Await>
     </>
   );
 }
 
 function Health({ name, integrations = [] }: Receiver) {
+  const may = useMay();
   const failing = integrations.some((i) => i.failingSince);
   const sent = integrations.some((i) => i.lastNotified);
   const at = (time: string) => clock(Date.parse(time) / 1000);
@@ -77,6 +78,7 @@ function Health({ name, integrations = [] }: Receiver) {
                 : "nothing sent lately"}
           </p>
         ))}
+        {may("rules") && integrations.length > 0 && <TestButton name={name} />}
       </div>
     </div>
   );
@@ -90,7 +92,7 @@ function Form({ saved, done }: { saved?: string; done: () => void }) {
     run(async (tenant) => {
       const { text: present, headers } = await fetchConfig(tenant);
       if (present !== saved && !confirm("Someone else has changed this since you opened it. Replace theirs?")) return;
-      await request(path, { ...init, headers }, tenant).catch((failure: Failure) => {
+      await request(configPath, { ...init, headers }, tenant).catch((failure: Failure) => {
         throw failure.status === 412 ? new Failure(412, "someone else has just changed this") : failure;
       });
       done();

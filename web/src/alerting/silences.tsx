@@ -6,7 +6,7 @@ import { useAction, useLive } from "../live";
 import { DurationInput, Input, Refused } from "../forms";
 import { Await, Empty, Notice, Panel, SeriesName, Status } from "../parts";
 import { parseMatchers, printMatcher, type Matcher } from "./matchers";
-import { fetchConfig } from "./receivers";
+import { fetchConfig } from "./new-receiver";
 import { Tabs } from "./tabs";
 
 const api = "/alertmanager/api/v2";

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { Link, here, tenantID, type Params } from "../address";
+import { Link, here, page, type Params } from "../address";
 import { now, type Answer } from "../api";
 import { selector } from "../format";
 import { useGet } from "../live";
@@ -40,11 +40,10 @@ export function Metrics() {
           ) : (
             answer.tidemark.complete && (
               <Empty title="This tenant has sent nothing in the last hour">
-                <p>Pick another tenant above, or point a Prometheus here:</p>
-                <pre>
-                  {`remote_write:\n  - url: ${location.origin}/api/v1/write`}
-                  {tenantID() && `\n    headers: {X-Scope-OrgID: "${tenantID()}"}`}
-                </pre>
+                <p>Pick another tenant above, or set up an agent for this one.</p>
+                <Link class="button primary" to={page("/start")}>
+                  Get started
+                </Link>
               </Empty>
             )
           )}

@@ -23,6 +23,7 @@ export function TenantPage({ live, watermark }: { live: Live<Tenant>; watermark?
     return (
       <Empty title={`There is no tenant “${tenantID() || "default"}” yet`}>
         <p>Its first write, rule or setting creates it. You can pick another above.</p>
+        <Link to={page("/start")}>Get started</Link>
         <Link to={page("/manage")}>Settings and tokens</Link>
       </Empty>
     );
