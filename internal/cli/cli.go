@@ -57,7 +57,7 @@ func Commands(readTokens TokenReader) []*cobra.Command {
 	for _, build := range []func(*invocation) *cobra.Command{
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
 		nodeCommand, releaseCommand, upgradeCommand, tokenCommand, settingsCommand, queriesCommand, metricsCommand, budgetsCommand,
-		starterCommand, hostsCommand,
+		starterCommand, hostsCommand, applyCommand, diffCommand,
 		backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
 		c := &invocation{readTokens: readTokens}

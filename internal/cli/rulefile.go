@@ -73,9 +73,8 @@ func readRuleFiles(paths []string, external externalLabelsFlag) (ruleFiles, erro
 	return set, errors.Join(errs...)
 }
 
-// read takes each YAML document of a file in turn. mimirtool's files may have one for each of several namespaces.
 func (s ruleFiles) read(path string) error {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return err
 	}
@@ -83,6 +82,11 @@ func (s ruleFiles) read(path string) error {
 	if err != nil {
 		return err
 	}
+	return s.parse(text, ownNamespace)
+}
+
+// parse takes each YAML document of a file in turn. mimirtool's files may have one for each of several namespaces.
+func (s ruleFiles) parse(text []byte, ownNamespace string) error {
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true)
 	withLines := yaml.NewDecoder(bytes.NewReader(text))
@@ -160,15 +164,33 @@ type ruleChange struct {
 
 // checkRelated returns an error if applying s would delete every running group of a namespace.
 // That is how it looks when two different files have been given the same namespace.
-func (s ruleSet) checkRelated(running ruleSet) error {
+func (s ruleSet) checkRelated(running ruleSet, flag string) error {
 	for _, namespace := range slices.Sorted(maps.Keys(s)) {
 		names := slices.Sorted(maps.Keys(running[namespace]))
 		if len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return s[namespace][name] != "" }) {
 			return fmt.Errorf("this would delete every running group of namespace %s, such as %q, so nothing was changed. "+
-				`If they are another file's, begin this file with "namespace: NAME"; otherwise add --replace`, namespace, names[0])
+				`If they are another file's, begin this file with "namespace: NAME"; otherwise add %s`, namespace, names[0], flag)
 		}
 	}
 	return nil
+}
+
+// inSafeOrder puts recorders before their readers, and new groups before the deletion of old ones, so that a renamed
+// group leaves nothing unwatched.
+func inSafeOrder(changes []ruleChange) []ruleChange {
+	var texts [][]byte
+	for _, change := range changes {
+		texts = append(texts, []byte(change.After))
+	}
+	var puts, deletions []ruleChange
+	for _, i := range rules.LoadOrder(texts) {
+		if changes[i].After == "" {
+			deletions = append(deletions, changes[i])
+		} else {
+			puts = append(puts, changes[i])
+		}
+	}
+	return append(puts, deletions...)
 }
 
 // changesFrom compares only the namespaces that s has.

@@ -52,6 +52,7 @@ and leaves other namespaces alone.`
 		external.addTo(action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many,
 			func(paths []string) error { return c.diffRules(paths, external) })),
 		external.addTo(apply),
+		testCommand(c),
 		replayCommand(c),
 		historyCommand(c),
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
@@ -137,29 +138,17 @@ func (c *invocation) applyRules(paths []string, external externalLabelsFlag, rep
 	if err != nil {
 		return err
 	}
-	if err := wanted.checkRelated(running); err != nil && !replace {
+	if err := wanted.checkRelated(running, "--replace"); err != nil && !replace {
 		return err
 	}
 	changes := wanted.changesFrom(running)
 	if err := c.reportMove(wanted, changes); err != nil {
 		return err
 	}
-	var texts [][]byte
-	for _, change := range changes {
-		texts = append(texts, []byte(change.After))
-	}
-	order := rules.LoadOrder(texts)
-	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
-	for _, deleting := range []bool{false, true} {
-		for _, i := range order {
-			change := changes[i]
-			if deleting != (change.After == "") {
-				continue
-			}
-			if err := c.applyChange(change); err != nil {
-				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again",
-					change.Namespace, change.Group, err)
-			}
+	for _, change := range inSafeOrder(changes) {
+		if err := c.applyChange(change); err != nil {
+			return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again",
+				change.Namespace, change.Group, err)
 		}
 	}
 	for _, namespace := range slices.Sorted(maps.Keys(wanted)) {

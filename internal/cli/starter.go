@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,9 @@ func starterCommand(c *invocation) *cobra.Command {
 	install := action("install", "Install the hosts' alerts and dashboard", 0, 0, func([]string) error { return c.installStarter(replace) })
 	install.Flags().BoolVar(&replace, "replace", false, "also replace those that are there already, with any edits")
 	cmd.AddCommand(install,
+		action("files DIR", "Write the alerts and the dashboard into a folder, for tidemark apply", 1, 1, func(args []string) error {
+			return os.CopyFS(args[0], starter.Folder())
+		}),
 		action("agent prometheus|vmagent|collector", "Make a token, and print a script that starts an agent on a host", 1, 1, c.printAgent))
 	return cmd
 }

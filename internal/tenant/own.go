@@ -25,7 +25,8 @@ func isChoice(name string) bool {
 	}, name)
 }
 
-func isOwnLimit(name string) bool {
+// IsOwnLimit reports whether a setting is a limit that a team may lower.
+func IsOwnLimit(name string) bool {
 	return slices.Contains([]string{
 		"max_series", "max_series_per_metric", "max_new_series_per_second", "max_points_per_second",
 		"max_labels_per_series", "max_label_bytes",
@@ -34,7 +35,7 @@ func isOwnLimit(name string) bool {
 }
 
 // MayChange reports whether a team may change a setting itself.
-func MayChange(name string) bool { return isChoice(name) || isOwnLimit(name) }
+func MayChange(name string) bool { return isChoice(name) || IsOwnLimit(name) }
 
 // field returns a setting, which must exist.
 func (s *Settings) field(name string) reflect.Value {
@@ -59,7 +60,7 @@ func (s Settings) withOwnLimits() (Settings, error) {
 		return s, nil
 	}
 	names := slices.Sorted(maps.Keys(s.OwnLimits))
-	if i := slices.IndexFunc(names, func(name string) bool { return !isOwnLimit(name) }); i >= 0 {
+	if i := slices.IndexFunc(names, func(name string) bool { return !IsOwnLimit(name) }); i >= 0 {
 		return s, fmt.Errorf("own_limits: %q is not a limit that a team may lower", names[i])
 	}
 	own, err := Defaults().With(s.OwnLimits)

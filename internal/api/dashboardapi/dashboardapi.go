@@ -9,7 +9,9 @@
 package dashboardapi
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -112,6 +114,24 @@ func summarize(d *dashboard.Dashboard) Summary {
 	return Summary{ID: d.Id, Title: d.Title, ETag: `"` + d.Etag + `"`, SavedAt: float64(d.SavedAt) / 1000}
 }
 
+// ETagOf returns that of a dashboard which has some JSON.
+func ETagOf(text []byte) string { return `"` + dashboard.ETagOf(text) + `"` }
+
+// OnlyCurrent is the parameter with which a read gets 503 in place of an answer that may be stale.
+const OnlyCurrent = "partial_response=false"
+
+// Check returns the error that saving a dashboard would get, whatever its tenant.
+func Check(id string, text []byte) error {
+	if len(text) > dashboard.MaxJSONBytes {
+		return fmt.Errorf("a dashboard may have %d bytes of JSON at most: split it", dashboard.MaxJSONBytes)
+	}
+	if isGrafanas(text) {
+		return errGrafanas
+	}
+	_, err := dashboard.New(id, text, time.Time{})
+	return cmp.Or(err, dashboard.CheckID(id))
+}
+
 // read returns the dashboards that the path names, or answers with the reason why it can't.
 func (a api) read(w http.ResponseWriter, r *http.Request, tenant string) ([]*dashboard.Dashboard, bool) {
 	found, current, err := a.Dashboards.Read(r.Context(), tenant, r.PathValue("id"))
@@ -119,7 +139,7 @@ func (a api) read(w http.ResponseWriter, r *http.Request, tenant string) ([]*das
 	case err != nil:
 		fail(w, err)
 		return nil, false
-	case !current && len(found) == 0:
+	case !current && (len(found) == 0 || r.URL.Query().Get("partial_response") == "false"):
 		rest.Fail(w, http.StatusServiceUnavailable, "too few of the nodes that keep this tenant's dashboards answer; try again")
 		return nil, false
 	case !current:

@@ -51,23 +51,28 @@ func (a api) getConfig(r *request) error {
 	return nil
 }
 
-func (a api) postConfig(r *request) error {
+// accept checks the configuration in a request's body, and returns it as it would be stored.
+func (a api) accept(r *request) (catalog.Pager, error) {
 	posted, err := r.body()
 	if err != nil {
-		return err
+		return catalog.Pager{}, err
 	}
 	if err := a.Catalog.Sync(r.ctx); err != nil {
-		return err
+		return catalog.Pager{}, err
 	}
 	var stored []byte
 	if source := a.Catalog.Pager(r.tenant); source != nil {
 		stored = source.Config
 	}
 	accepted, err := a.Sandbox.Accept(r.ctx, r.tenant, posted, stored)
+	return catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}, err
+}
+
+func (a api) postConfig(r *request) error {
+	p, err := a.accept(r)
 	if err != nil {
 		return err
 	}
-	p := catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}
 	if err := a.Catalog.PutPager(r.ctx, p, rest.IfMatch(r.Request)); err != nil {
 		return err
 	}

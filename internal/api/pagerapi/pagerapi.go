@@ -80,6 +80,7 @@ func Routes(cfg Config) []rest.Route {
 	return []rest.Route{
 		route("GET "+root+"/config", rest.Rules, a.getConfig),
 		route("POST "+root+"/config", rest.Rules, a.postConfig),
+		route("POST "+ComparePath, rest.Rules, a.compareConfig),
 		route("POST /api/v1/alerts", rest.Rules, a.postConfig),
 		route("DELETE "+root+"/config", rest.Rules, a.deleteConfig),
 		route("DELETE /api/v1/alerts", rest.Rules, a.deleteConfig),

@@ -51,9 +51,11 @@ func New(id string, text []byte, now time.Time) (*Dashboard, error) {
 	if err := errors.Join(err, w.Close()); err != nil {
 		return nil, err
 	}
-	etag := fmt.Sprintf("%016x", xxh3.Hash(text))
-	return &Dashboard{Id: id, Title: head.Title, Etag: etag, SavedAt: now.UnixMilli(), Document: document.Bytes()}, nil
+	return &Dashboard{Id: id, Title: head.Title, Etag: ETagOf(text), SavedAt: now.UnixMilli(), Document: document.Bytes()}, nil
 }
+
+// ETagOf returns the version of a dashboard that has some JSON.
+func ETagOf(text []byte) string { return fmt.Sprintf("%016x", xxh3.Hash(text)) }
 
 // JSON returns the text that a dashboard was made from.
 func JSON(d *Dashboard) ([]byte, error) {
