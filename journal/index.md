@@ -5,6 +5,7 @@
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [For how long is a late page shown?](a-committed-turn.md)
+- [A first page: "host is down" for a host that dies with its agent](a-first-page.md)
 - [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
@@ -55,6 +56,7 @@
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
 - [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md)
 - [Even nodes from the start](even-nodes.md)
+- [Everything as code](everything-as-code.md)
 - [A graph and a rule get the same bits](exact-answers.md)
 - [The exceptions about answers](exceptions-for-answers.md)
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md)
