@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,19 @@ func TestASiteThatHasJustShrunkIsAwaited(t *testing.T) {
 			r.pass(after)
 			r.requireAwaited(site[:5], func() { r.pass(3 * minute) })
 		}
+	}
+}
+
+func BenchmarkEndingASeriesAmongManySites(b *testing.B) {
+	s, terms := New(), usual("a")
+	s.version = versionCountedEnds
+	team := s.teamOf(terms)
+	s.sourceOf(team, "lb", "")
+	for i := range 512 {
+		s.sourceOf(team, fmt.Sprintf("lb from 10.0.%d.%d", i/256, i%256), "")
+	}
+	for b.Loop() {
+		s.NoteEndedSeries("a", team.sources[100].via(), 1)
 	}
 }
 

@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"slices"
-	"unique"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -201,7 +200,7 @@ func (c *source) toProto() *watermarkpb.Source {
 
 func sourceFromProto(m *watermarkpb.Source) *source {
 	return &source{
-		serial: m.Serial, name: unique.Make(string(m.Name)).Value(), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
+		serial: m.Serial, sourceName: nameSource(string(m.Name)), token: string(m.Token), first: m.First, last: m.Last, age: m.Age, gap: m.Gap,
 		target: m.Target, severalAt: m.SeveralAt, home: m.Home, movedAt: m.MovedAt, verdict: verdict(m.Verdict),
 		series: [2]int{int(m.Series), int(m.SeriesBefore)},
 		pauses: codec.Convert(m.Pauses, func(p *watermarkpb.Pause) pause {

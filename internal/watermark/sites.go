@@ -17,14 +17,16 @@ const HasLeft = OnlyShares + 1
 // HasSites reports whether the log has reached the version from which sources may be sites.
 func (s *State) HasSites() bool { return s.Version() >= versionSites }
 
-func (c *source) common() string { return model.CommonSource(c.name) }
+func (c *source) common() string { return c.name[:c.commonLength] }
+
+func (c *source) isSite() bool { return int(c.commonLength) < len(c.name) }
 
 // standsForSites reports whether a source has sites, and may await the series that roam. One of several nodes to which
 // a tenant writes may not, since those series may go from node to node.
 func (c *source) standsForSites() bool {
 	const wholeCommonAndSite = 3
 	all := c.team.sources
-	if len(all) < wholeCommonAndSite {
+	if len(all) < wholeCommonAndSite || c.isSite() {
 		return false
 	}
 	i, _ := c.team.findSource(model.SiteName(c.name, ""), "")
@@ -38,8 +40,8 @@ func (c *source) isNode() bool { return c.home != 0 && c.home == AddressOf(c.nam
 
 // noteCommonHeard counts a site's request to its common source too.
 func (s *State) noteCommonHeard(site *source, h Heard) {
-	if name := site.common(); name != site.name && s.version >= versionSites {
-		if common := s.sourceOf(site.team, name, ""); common != nil {
+	if site.isSite() && s.version >= versionSites {
+		if common := s.sourceOf(site.team, site.common(), ""); common != nil {
 			s.noteHeard(common, h)
 		}
 	}
@@ -47,7 +49,7 @@ func (s *State) noteCommonHeard(site *source, h Heard) {
 
 // noteLeft believes a site's silence, until it is heard again. If it was awaited, its senders may still have a backlog.
 func (s *State) noteLeft(site *source, at int64) {
-	if site.common() != site.name && at > site.last {
+	if site.isSite() && at > site.last {
 		s.applyMoved([]uint64{site.serial})
 		site.verdict = judgedForGood
 	}

@@ -89,7 +89,7 @@ type source struct {
 	home    uint32
 	verdict verdict
 	movedAt int64
-	name    string
+	sourceName
 	// serial stands for it in the log.
 	serial uint64
 
@@ -108,6 +108,18 @@ type source struct {
 
 	// room holds the pauses. A node has 240,000 sources, and each object more is a miss for a tick and for the collector.
 	room [maxPauses + 1]pause
+}
+
+// A sourceName has what follows from the name alone, since a write that ends a series looks at all of its tenant's sources.
+type sourceName struct {
+	name string
+	// id is its model.SourceID, and commonLength that of its model.CommonSource.
+	id           uint32
+	commonLength int32
+}
+
+func nameSource(name string) sourceName {
+	return sourceName{unique.Make(name).Value(), model.SourceID(name), int32(len(model.CommonSource(name)))}
 }
 
 // A verdict says how far a source's present silence has been dealt with.
@@ -135,9 +147,9 @@ func (c *source) via() uint32 {
 		return 0
 	}
 	if c.standsForSites() {
-		return model.WithSites(model.SourceID(c.name))
+		return model.WithSites(c.id)
 	}
-	return model.SourceID(c.name)
+	return c.id
 }
 
 func (c *source) hear(h Heard) {
@@ -265,7 +277,7 @@ func (s *State) sourceOf(t *team, name, token string) *source {
 		return nil
 	default:
 		s.lastSerial++
-		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, name: unique.Make(name).Value(), token: token})
+		t.sources = slices.Insert(t.sources, i, &source{team: t, serial: s.lastSerial, sourceName: nameSource(name), token: token})
 		s.sources[s.lastSerial] = t.sources[i]
 	}
 	return t.sources[i]

@@ -24,7 +24,7 @@ type Strays struct {
 
 func (s *State) straysOf(d *doubt) Strays {
 	c := d.source
-	if c == nil || c.token != "" || c.common() == c.name || s.version < versionSites {
+	if c == nil || c.token != "" || !c.isSite() || s.version < versionSites {
 		return Strays{}
 	}
 	strays := Strays{Common: model.SourceID(c.common()), WrittenBy: never}
