@@ -76,24 +76,35 @@ func isOriginLabel(name []byte) bool {
 // maxOriginLabels is more than most series have. One with more is like no other.
 const maxOriginLabels = 12
 
-// An origin has the encodings of a series' labels for which isOriginLabel.
+// An origin has a series' labels for which isOriginLabel.
 type origin struct {
-	pieces [maxOriginLabels][]byte
+	pieces [maxOriginLabels]originLabel
 	n      int
-	// tail is the end of the series' encoding, from its first piece on.
-	tail []byte
 	// metric is the last series', which is of that kind.
 	metric []byte
 	kind   metricKind
+}
+
+// An originLabel is the first size bytes of tail, which is the end of some series' encoding.
+type originLabel struct {
+	tail []byte
+	size int
 }
 
 // read takes the next series, and reports whether it is from the same place as the last.
 func (o *origin) read(labels model.Labels) (kind metricKind, same bool) {
 	same, n := true, 0
 	for at := 0; at < len(labels); {
-		// Most of a target's series differ only in their metric, and in labels that come before the target's.
-		if n == 0 && len(labels)-at == len(o.tail) && bytes.Equal(labels[at:], o.tail) {
-			return kind, true
+		if rest := labels[at:]; same && n < o.n && rest[0] == o.pieces[n].tail[0] {
+			// Most of a target's series differ only in their metric, and in a label or two.
+			piece := &o.pieces[n]
+			if len(rest) == len(piece.tail) && bytes.Equal(rest, piece.tail) {
+				return kind, true
+			}
+			if bytes.HasPrefix(rest, piece.tail[:piece.size]) {
+				piece.tail, at, n = rest, at+piece.size, n+1
+				continue
+			}
 		}
 		name, value, end := labelAt(labels, at)
 		if string(name) == model.MetricName {
@@ -106,18 +117,9 @@ func (o *origin) read(labels model.Labels) (kind metricKind, same bool) {
 				*o = origin{n: -1}
 				return kind, false
 			}
-			if n == 0 {
-				o.tail = labels[at:]
-			}
-			if same = same && n < o.n && bytes.Equal(o.pieces[n], labels[at:end]); !same {
-				o.pieces[n] = labels[at:end]
-			}
-			n++
+			o.pieces[n], same, n = originLabel{labels[at:], end - at}, false, n+1
 		}
 		at = end
-	}
-	if n == 0 {
-		o.tail = nil
 	}
 	same, o.n = same && n == o.n, n
 	return kind, same

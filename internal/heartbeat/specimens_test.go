@@ -70,7 +70,8 @@ func BenchmarkRequest(b *testing.B) {
 		var text []string
 		for j := range 60 {
 			metric := []string{"node_cpu_seconds_total", "http_requests_total", "go_goroutines"}[j/20]
-			text = append(text, fmt.Sprintf("%s instance=web-%d:9100 job=node region=eu service=shop code=%d", metric, i, j))
+			own := []string{"mode", "code", "le"}[j/20] // Some come before the target's labels, and some among them.
+			text = append(text, fmt.Sprintf("%s env=production host=web-%d instance=web-%[2]d:9100 job=node region=eu service=shop zone=eu-1 %s=%d", metric, i, own, j))
 		}
 		batches[i], addresses[i] = parseRequest(strings.Join(text, ";")), fmt.Sprintf("10.0.%d.%d", i/256, i%256)
 	}
