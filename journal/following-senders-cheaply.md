@@ -32,6 +32,23 @@ So three quarters were the reading of labels, which has nothing to do with repor
 
 **So the bytes of heartbeats still grow with the tenants that write in a second, and a healthy tenant still has a record in each replica.** There is never more than one report for a request, so their cost stays a small part of the writes'. The second option is the one to build if that comes to matter. The bugs of learned rhythms and sites stay open: A26, A27, P650, T700, T721, T861, T1321, T1440, T1442 and T1445.
 
+## How heartbeats grow with the nodes
+
+We had feared the square. An intake sends each node one message a second, of about 110 bytes, and beyond 100 nodes only the leaders. What grew was the reports, since each went to every replica of eight partitions.
+With [narrow tenants](narrow-tenants.md) it goes to three. These are the bytes that one intake sends in a second in which it hears 1,000 tenants, as `heartbeat/growth_test.go` counts them:
+
+| Nodes | 6 | 24 | 96 |
+|---|---|---|---|
+| Tenants on eight partitions | 215,233 | 500,802 | 681,438 |
+| On one | 92,610 | 94,754 | 102,805 |
+
+So we built no relay of heartbeats. The cluster as a whole still sends a message for each pair of an intake and a leader.
+
+## Stale markers among many sites
+
+With all of Harborlight and the irregular fleet, 2.6% of the cores went on writes that end a series. Each worked out the number of every source of its tenant, with a search and an allocation, and a large tenant has 512 sites.
+A source now keeps what follows from its name. `BenchmarkEndingASeriesAmongManySites` fell from 185, 529 and 274 µs to 3.9, 4.2 and 3.7, on a busy machine.
+
 ## Reading fewer labels
 
 Behind a load balancer a host seldom meets one node twice in a minute, so nearly every request was read whole, and each series about ten times over.
@@ -43,3 +60,6 @@ Our first benchmark had 20,000 hosts' labels, and measured only cache misses. A 
 
 In [the benchmark of six nodes](reading-ahead.md#results) with 30,000 tenants, one run each, the reading of labels fell from 6.9% of a node's profile to 2.5%. Half of that is the pass itself.
 Ticks and heartbeats were 4.5% before and after. That load has a 25th of Harborlight's requests for as many tenants.
+
+The pass later learnt to expect the last series' labels, and to stop at whichever of them the rest is the same from. With labels such as `le` among a target's, `BenchmarkRequest` took 12.4, 12.3, 8.5 and 10.1 µs of processor time, against 14.6, 14.0, 13.5 and 13.6, alternately on a busy machine.
+We did not read a sender whole only on its second request in a minute, which would spare most hosts. A small site would then go unfound on many nodes, and page.

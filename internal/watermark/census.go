@@ -15,6 +15,9 @@ import (
 // censusAfter spares the silences that a partition's own counts settle.
 const censusAfter = 2 * recountEvery
 
+// intakeLead is how far an intake's clock may be ahead of the tick that records its heartbeat.
+const intakeLead = 5 * second
+
 // A Silence names one of a source's.
 type Silence struct {
 	Tenant string `json:"tenant"`
@@ -65,7 +68,7 @@ func (s *State) hostsSince(c *source) int64 {
 		return 0
 	}
 	serves := func(in Intake) bool { // The last wait counts from a recent failure, which must not be before the node came.
-		return !in.Away && in.address() == c.home && (s.isHindered(c.team, in.Joined) || !s.isHindered(c.team, 0))
+		return !in.Away && in.address() == c.home && (s.isHindered(c.team, in.Joined-intakeLead) || !s.isHindered(c.team, 0))
 	}
 	if !slices.ContainsFunc(s.intakes, serves) || (len(c.team.channels) > 0 && s.now < s.hindered.at+longestRedial) {
 		return 0

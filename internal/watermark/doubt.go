@@ -357,6 +357,14 @@ func (d *doubt) via() uint32 {
 	return d.source.via()
 }
 
+// followsMostTenants reports whether one host is awaited because most tenants have stopped with it. That shows only once
+// they have missed their turns, when the watermark may have passed this host's first missing points. Those must not be
+// confirmed meanwhile.
+func (d *doubt) followsMostTenants() bool {
+	c := d.source
+	return c != nil && c.token == "" && d.quietFrom != 0 && !c.hasSeveralHosts() && !areShares(c.target)
+}
+
 // trouble says which series a doubt holds. Silent senders may have gained series meanwhile, which have never been seen.
 func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	span := Span{From: d.from.watermark(t) + 1, To: min(d.quietTo, clock+loadBalancerDelay)}
@@ -364,6 +372,7 @@ func (d *doubt) trouble(t Terms, clock int64) Trouble {
 	partial := !d.closed && d.quietTo != never
 	own := d.closed && d.source != nil && d.quietFrom == 0            // Its way in was known to be broken.
 	own = own || (d.closed && d.lost != nil && d.horizon > t.Horizon) // So was that of a channel whose nodes were lost.
+	own = own || d.followsMostTenants()
 	return Trouble{Span: span, Via: d.via(), Strangers: !d.closed, NoHoles: partial, FreshHoles: partial, Own: own}
 }
 

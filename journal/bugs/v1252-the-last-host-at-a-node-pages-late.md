@@ -1,21 +1,22 @@
-# V1252: the page of the last host at a node can come late
+# V1252: the page of the last host at a node came late
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-If a host dies while its only node is away, and that node's other hosts go elsewhere, its page can come about 20 s later than the simulation allows. No test shows it yet.
+A host died while its only node was away, and that node's other hosts went elsewhere. With some seeds its page came a retry horizon later than with others.
 
 ## How it showed
 
-CI plays seeds 1 and 2 of this story. Seeds 11 and 12 fail, with and without the fix of [V1250](v1250-several-hosts-at-a-node-were-taken-for-one.md), and so does seed 4 for a dark node:
+CI plays seeds 1 and 2 of `TestAHostThatDiesWhileItsOnlyNodeIsAwayPagesOnceThatIsBack`. Seeds 4, 11 and 12 failed.
 
-    go test -tags slow ./test/sim/alerts -run TestAHostThatDiesWhileItsOnlyNodeIsAway -first 11
+## The cause
 
-At the limit the doubt has closed, and has 14 to 19 s left to run. So the page is late, and not lost. We have not looked for the cause.
+The census asks about a node's last host once the node's return has been recorded as a failure, so that the wait counts from there. It compared the time of that tick with the time of the node's first heartbeat.
+If the node's clock was ahead of the leader's, the failure seemed to be from before its return. The census then waited for that failure's horizon to end, and its verdict began another.
 
-## Another seed
+## The fix
 
-`TestTheOneHostAtANodeIsAwaitedWhenMostTenantsStopWithIt` fails with seed 12, by "early watermark": the watermark passes the first point that is cut off by 0.24 s. That is 12 s after the cut, and so before any census. The cut seems to be noticed a tick too late.
+The comparison allows for the five seconds by which clocks may differ. Only a leader makes it, so no format changes.
+
+## The test
+
+`TestTheLastHostOfANodeWhoseClockIsAheadPagesInTime`. The early watermark that this page also listed had another cause: [W100](w100-the-first-host-to-miss-its-turn.md).

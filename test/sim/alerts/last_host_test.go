@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -34,22 +35,49 @@ func TestHostsOfOneNameAreAwaitedWhenTheirWayToOneOfTwoNodesIsCut(t *testing.T) 
 }
 
 // Every tenant has one host, but the first has a second, which writes to another node and is not cut off.
+func loneHostsOfSixTenants(w *world) (hosts []*agent) {
+	for i := range 6 {
+		settings := tenant.Defaults()
+		settings.Partitions = 1
+		team := w.newTenant(fmt.Sprintf("%c", 'a'+i), settings)
+		w.announceTenant(team)
+		w.teams = append(w.teams, team)
+		team.agents = []*agent{settleAt(team.newAgent(team.id+"0"), w.nodes[0])}
+		team.agents[0].slow, hosts = false, append(hosts, team.agents[0])
+	}
+	other := settleAt(w.teams[0].newAgent("a1"), w.nodes[1])
+	other.slow, w.teams[0].agents = false, append(w.teams[0].agents, other)
+	w.Pass(3 * time.Minute)
+	return hosts
+}
+
 func TestTheOneHostAtANodeIsAwaitedWhenMostTenantsStopWithIt(t *testing.T) {
 	t.Parallel()
+	playOutage(t, 3, 0, unwatched, true, likePrometheus, func(w *world) { requireCutAwaited(w, loneHostsOfSixTenants(w)) })
+}
+
+// cutInTurn has one host miss its turn well before the others, as hosts that write seldom do in one cut. Its watermark has
+// moved on by the time that most tenants are overdue, so only the wait for confirmation keeps it from paging.
+func cutInTurn(t *testing.T, first int) {
 	playOutage(t, 3, 0, unwatched, true, likePrometheus, func(w *world) {
-		var cut []*agent
-		for i := range 6 {
-			settings := tenant.Defaults()
-			settings.Partitions = 1
-			team := w.newTenant(fmt.Sprintf("%c", 'a'+i), settings)
-			w.announceTenant(team)
-			w.teams = append(w.teams, team)
-			team.agents = []*agent{settleAt(team.newAgent(team.id+"0"), w.nodes[0])}
-			team.agents[0].slow, cut = false, append(cut, team.agents[0])
+		hosts, lead := loneHostsOfSixTenants(w), 20*sec+w.UpTo(25*sec)
+		hosts[first].restUntil = w.Now + lead
+		for _, a := range hosts {
+			a.failsUnseen = true
 		}
-		other := settleAt(w.teams[0].newAgent("a1"), w.nodes[1])
-		other.slow, w.teams[0].agents = false, append(w.teams[0].agents, other)
-		w.Pass(3 * time.Minute)
-		requireCutAwaited(w, cut)
+		w.Pass(lead - ms)
+		requireCutAwaited(w, hosts)
 	})
+}
+
+func TestTheFirstHostToMissItsTurnPagesNobodyWhenMostTenantsFollow(t *testing.T) {
+	t.Parallel()
+	cutInTurn(t, 1)
+}
+
+func TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard(t *testing.T) {
+	if knownbug.Open(t, "W100", "false page") {
+		return
+	}
+	cutInTurn(t, 0)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 // playFailover has eight hosts of one partition write to the first node, and so many of another.
@@ -66,31 +67,36 @@ func TestAThirdOfASourceThatStaysSilentAsTheRestMovesIsAwaited(t *testing.T) {
 
 // Some hosts know only the first node, and the others go on to the next when that fails, and stay there.
 func TestAHostThatDiesWhileItsOnlyNodeIsAwayPagesOnceThatIsBack(t *testing.T) {
-	type story struct {
-		movers int
-		dark   bool
+	stories := map[string]func(*world){"killed": deathWhileTheNodeIsAway(1, false), "dark": deathWhileTheNodeIsAway(2, true)}
+	eachOf(t, stories, func(t *testing.T, story func(*world)) { playOutage(t, 3, 1, unwatched, true, likePrometheus, story) })
+}
+
+// With this seed the node's clock is ahead of the leader's.
+func TestTheLastHostOfANodeWhoseClockIsAheadPagesInTime(t *testing.T) {
+	t.Parallel()
+	sim.RunSeed(t, 11, playing(outageStory(3, 1, unwatched, true, likePrometheus, deathWhileTheNodeIsAway(1, false))))
+}
+
+func deathWhileTheNodeIsAway(movers int, dark bool) func(*world) {
+	return func(w *world) {
+		const away = time.Minute
+		hosts := w.teams[0].agents
+		for _, a := range hosts[movers+1:] {
+			a.home = w.nodes[2]
+		}
+		w.Pass(4 * time.Minute)
+		for _, a := range hosts[:movers] {
+			a.failsOver = true
+		}
+		dead := hosts[movers]
+		w.nodes[0].kill(dark)
+		w.After(away, w.nodes[0].start)
+		w.Pass(20 * sec)
+		dead.ended = true
+		w.Pass(away + inTime)
+		requirePaged(w, away+inTime, alertOn{"Silent", dead.host})
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 	}
-	eachOf(t, map[string]story{"killed": {movers: 1}, "dark": {movers: 2, dark: true}}, func(t *testing.T, s story) {
-		playOutage(t, 3, 1, unwatched, true, likePrometheus, func(w *world) {
-			const away = time.Minute
-			hosts := w.teams[0].agents
-			for _, a := range hosts[s.movers+1:] {
-				a.home = w.nodes[2]
-			}
-			w.Pass(4 * time.Minute)
-			for _, a := range hosts[:s.movers] {
-				a.failsOver = true
-			}
-			dead := hosts[s.movers]
-			w.nodes[0].kill(s.dark)
-			w.After(away, w.nodes[0].start)
-			w.Pass(20 * sec)
-			dead.ended = true
-			w.Pass(away + inTime)
-			requirePaged(w, away+inTime, alertOn{"Silent", dead.host})
-			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
-		})
-	})
 }
 
 func TestALiveHostIsAwaitedWhileItsOnlyNodeIsWipedAndNotYetBack(t *testing.T) {
