@@ -39,6 +39,33 @@ A tenant's partitions could be chosen by their nodes' load, which would copy not
 The old rule would have spread a burst of 2 million series over 64 partitions for good, after six minutes. So within the default limit a tenant now waits at least 48 minutes, by when a burst's series are idle.
 One partition has no room to wait in, though. A narrow tenant that passes the default limit, or whose nodes run short of memory while others have room, is widened at the next poll.
 
+## What had relied on eight partitions
+
+- **That most tenants have stopped** was judged by each node from its own replicas, which used to know nearly all tenants. With three tenants on seven nodes, a cut then paged falsely in four seeds of six, for some minutes on main.
+  Leaders now count in their acks, and intakes pass on the verdict (`heartbeat/turnout.go`).
+- **A rule that is too large for a node** is read a few partitions at a time, which one partition does not allow. What that saves is 64 bytes for each selected series, or 128 MB at the default limit. We left it.
+- **`max_alert_state_bytes`** is for each partition, and a tenant's rule groups now share one, and its leader.
+
+## Results
+
+These are single runs of six nodes on ten cores of a busy machine, so trust only the larger differences. The largest tenant has a million series.
+
+    tidemark-lab bench --probes --scale 1 --qps 50 --rules 13333 --interval 16800ms --fill 2m --incidents 0 --scenario burst,reshard
+
+| | c8a3432e | Narrow |
+|---|---|---|
+| Cores; GiB | 3.83; 4.34 | 2.77; 4.26 |
+| Dashboards, typical and p99, ms | 5.1, 26 | 3.5, 26 |
+| The largest panels, typical, ms | 59 | 85 |
+| The fill, million points a second | 4.0 | 3.4 |
+| In the burst: dashboards' p99, and writes', ms | 93, 182 | 51, 110 |
+| The burst's series that were let in | 724,000 | 1,104,000 |
+
+The burst still doubles the p99 of its neighbours, where the aim is 1.5 times.
+Widening the largest tenant from one partition to four refused no write, and windows stayed 16.7 s late. Dashboards' p99 was 107 ms meanwhile, and the largest panels took 0.8 s, since a window across a widening is evaluated from its points.
+
+Our first try had both builds on four cores each, which they filled even in health. There the widening tipped both into an overload that did not end. So it refuses no write only while there are cores to make the series again: it took about one and a half more.
+
 ## Tests
 
 Most tests have a few series and mean to cover many partitions. Their clusters are founded so that tenants start on eight, which only a build with the fault endpoint allows. `tidemark-lab verify` and the simulation already gave their tenants one partition or several, and widened them under faults.

@@ -21,6 +21,7 @@ type news struct {
 	reports  pendingReports
 	probes   probeCount
 	senders  testimony
+	turnout  turnout
 	// claims are the partitions that each node has said it leads.
 	claims              map[rpc.NodeID]partitionSet
 	silent, beyondReach map[rpc.NodeID]bool
@@ -55,7 +56,7 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 	s.testify(messages, n.senders)
 	addReports(messages, out.reports.due(hb.At, committed), placement)
 	for _, m := range messages {
-		m.probes = &n.probes
+		m.probes, m.mostStopped = &n.probes, n.turnout.haveMostStopped()
 	}
 	return messages
 }
@@ -94,7 +95,9 @@ func (s *Sender) takeNews(hb watermark.Heartbeat, full bool) news {
 	hb.Stored = tr.retries.stored(hb.At)
 	n.heartbeat, n.reports, tr.heard = hb, tr.heard, make(pendingReports, len(tr.heard))
 	for id, node := range s.peers {
-		n.claims[id] = node.leads
+		if n.claims[id] = node.leads; hb.At-node.answered <= fresh { // A follower may not have been asked since.
+			n.turnout.add(node.turnout)
+		}
 	}
 	return n
 }

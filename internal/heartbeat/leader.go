@@ -26,17 +26,18 @@ const (
 
 // An arrival is the latest heartbeat that a node has from one intake.
 type arrival struct {
-	heartbeat  watermark.Heartbeat // without its holds
-	complete   partitionSet
-	deferred   partitionSet
-	through    map[model.Partition]int64
-	holds      map[model.Partition][]*watermark.Hold
-	everywhere []*watermark.Hold
-	received   int64 // monotonic
-	age        int64 // as in a message
-	senders    testimony
-	probes     *probeCount
-	reports    map[model.Partition][]*watermark.Report
+	heartbeat   watermark.Heartbeat // without its holds
+	complete    partitionSet
+	deferred    partitionSet
+	through     map[model.Partition]int64
+	holds       map[model.Partition][]*watermark.Hold
+	everywhere  []*watermark.Hold
+	received    int64 // monotonic
+	age         int64 // as in a message
+	senders     testimony
+	probes      *probeCount
+	mostStopped bool
+	reports     map[model.Partition][]*watermark.Report
 }
 
 func newArrival(m *message, mono int64) *arrival {
@@ -45,7 +46,7 @@ func newArrival(m *message, mono int64) *arrival {
 	for _, p := range m.partial {
 		a.through[p.partition] = p.through
 	}
-	a.heartbeat.Holds, a.probes, a.reports = nil, m.probes, m.reportsByPartition()
+	a.heartbeat.Holds, a.probes, a.reports, a.mostStopped = nil, m.probes, m.reportsByPartition(), m.mostStopped
 	for i := range m.Holds {
 		h := &m.Holds[i]
 		if m.targets[i] == nil {
@@ -204,21 +205,6 @@ func (l *leaderState) complete(r *round, state *watermark.State, tick *watermark
 	})
 	tick.Way, tick.MostStopped = r.way, r.mostStopped
 	tick.GivenUp = state.Hopeless(r.patienceOf, r.isTokenDeleted)
-}
-
-// haveMostStopped reports whether over half of the tenants that a node knows of have just stopped writing, and at
-// least three.
-func haveMostStopped(replicas []Replica) bool {
-	const leastTenants = watermark.MostNamed
-	all, overdue, distinct := 0, 0, map[string]bool{}
-	for _, replica := range replicas {
-		turnout := replica.Watermark().Turnout()
-		all, overdue = all+turnout.Tenants, overdue+turnout.Overdue
-		for _, tenant := range turnout.Named {
-			distinct[tenant] = true
-		}
-	}
-	return 2*overdue > all && len(distinct) >= leastTenants
 }
 
 // dateFor returns the time of a partition's tick. It is before the partition's clock only if that is to be set back.

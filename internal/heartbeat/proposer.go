@@ -100,6 +100,7 @@ type roundResult struct {
 	led      []Replica
 	released int64
 	awaited  []uint64
+	turnout  turnout
 }
 
 // NewProposer returns a Proposer that takes heartbeats at once, and writes them during Run.
@@ -165,7 +166,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 		return nil, ctx.Err()
 	}
 	p.mu.Lock()
-	answer := ack{skew: p.skews[from], released: next.released, awaited: next.awaited}
+	answer := ack{skew: p.skews[from], released: next.released, awaited: next.awaited, turnout: next.turnout}
 	if m.senders != noTestimony {
 		answer.disputedSkew = p.disputes[from]
 	}
@@ -246,7 +247,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	if len(leaders) > 0 {
 		p.ledRounds++
 	}
-	round.mostStopped, round.patienceOf, round.isTokenDeleted = haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
+	round.mostStopped, round.patienceOf, round.isTokenDeleted = round.haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
 	if round.version = release.V10; !p.cfg.WritesV10() {
 		round.version, round.leaps = release.V11, p.cfg.Time.Timeline().Then(round.now).Leaps
 	}
@@ -275,7 +276,9 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		case <-wait.Done():
 		}
 	}
-	result.awaited = awaitedBy(result.led)
+	if result.awaited = awaitedBy(result.led); round.version >= release.V11 {
+		result.turnout = turnoutOf(result.led)
+	}
 	return round.now
 }
 

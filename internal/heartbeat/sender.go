@@ -137,6 +137,7 @@ type Sender struct {
 type peer struct {
 	answered                           int64 // the time of the heartbeat
 	leads                              partitionSet
+	turnout                            turnout
 	skew, disputedSkew, confirmedAhead int64
 }
 
@@ -502,7 +503,7 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 }
 
 func (s *Sender) applyAck(reply *ack, m *message) *peer {
-	node := &peer{answered: m.At}
+	node := &peer{answered: m.At, turnout: reply.turnout}
 	if s.now()-m.sentAt() <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
 		node.skew = reply.skew
 		node.disputedSkew = reply.disputedSkew

@@ -60,8 +60,9 @@ type message struct {
 	targets [][]model.Partition
 	senders testimony
 	// probes is nil while the intake writes version 8.
-	probes  *probeCount
-	reports []watermark.Report
+	probes      *probeCount
+	mostStopped bool
+	reports     []watermark.Report
 	// reportTargets has, for each report, the number of its partitions and then those. lastCount is where the last
 	// report's begin.
 	reportTargets []uint32
@@ -78,6 +79,7 @@ func (m *message) encode() []byte {
 	encoded := &heartbeatpb.Message{
 		Heartbeat: m.ToProto(), Age: uint32(m.age), Complete: m.complete, Targets: targets, Senders: uint32(m.senders),
 		Reports: watermark.AppendReports(nil, m.reports, m.At), ReportTargets: m.reportTargets, Deferred: m.deferred,
+		MostStopped: m.mostStopped,
 	}
 	for _, p := range m.partial {
 		encoded.Partial, encoded.PartialAges = append(encoded.Partial, uint32(p.partition)), append(encoded.PartialAges, m.At-p.through)
@@ -124,7 +126,7 @@ func decodeMessage(body []byte) (*message, error) {
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
 	decoded := &message{
 		Heartbeat: hb, age: int64(m.Age), complete: m.Complete, targets: targets, senders: testimony(m.Senders),
-		reports: reports, reportTargets: m.ReportTargets, deferred: m.Deferred,
+		reports: reports, reportTargets: m.ReportTargets, deferred: m.Deferred, mostStopped: m.MostStopped,
 	}
 	if len(m.Partial) != len(m.PartialAges) {
 		return nil, fmt.Errorf("%w: a heartbeat has %d partial partitions and times for %d", codec.ErrMalformed, len(m.Partial), len(m.PartialAges))
@@ -163,6 +165,7 @@ type ack struct {
 	// awaited are the keys of failed requests whose retries those partitions await.
 	awaited []uint64
 	led     []partitionAck
+	turnout turnout
 }
 
 // partitionAck is what a partition has committed of an intake's present epoch.
@@ -174,6 +177,8 @@ type partitionAck struct {
 
 func (a *ack) encode(sentAt int64) []byte {
 	m := &heartbeatpb.Ack{Skew: a.skew, DisputedSkew: a.disputedSkew, ConfirmedAhead: a.confirmedAhead, Released: a.released, AwaitedRetries: a.awaited}
+	m.Tenants, m.OverdueTenants = uint32(a.turnout.Tenants), uint32(a.turnout.Overdue)
+	m.OverdueNames = codec.Convert(a.turnout.Named, func(name string) []byte { return []byte(name) })
 	for _, p := range a.led {
 		m.Partitions = append(m.Partitions, uint32(p.partition))
 		m.Behind = append(m.Behind, sentAt-p.at)
@@ -191,6 +196,8 @@ func decodeAck(body []byte, sentAt int64) (*ack, error) {
 		return nil, fmt.Errorf("%w: the lists of a heartbeat's ack differ in length", codec.ErrMalformed)
 	}
 	a := &ack{skew: m.Skew, disputedSkew: m.DisputedSkew, confirmedAhead: m.ConfirmedAhead, released: m.Released, awaited: append([]uint64(nil), m.AwaitedRetries...)}
+	a.turnout = turnout{Tenants: int(m.Tenants), Overdue: int(m.OverdueTenants)}
+	a.turnout.Named = codec.Convert(m.OverdueNames, func(name []byte) string { return string(name) })
 	for i, p := range m.Partitions {
 		a.led = append(a.led, partitionAck{partition: model.Partition(p), at: sentAt - m.Behind[i], awaited: m.Awaited[i]})
 	}

@@ -34,13 +34,13 @@ func FuzzMessage(f *testing.F) {
 			{Terms: terms, Kind: watermark.Refused, Seen: 49_500, Until: 140_000, Sender: "10.0.0.7", Reason: "overload", Detail: "memory"},
 			{Terms: terms, Kind: watermark.Backlog, From: 20_000, To: 30_000, Seen: 49_900, Until: 59_900, Sender: "10.0.0.7"},
 		}},
-		complete: partitionSet{0xff, 1},
-		targets:  [][]model.Partition{nil, {3, 8}},
+		complete: partitionSet{0xff, 1}, mostStopped: true,
+		targets: [][]model.Partition{nil, {3, 8}},
 	}, (*message).encode, decodeMessage)
 }
 
 func FuzzAck(f *testing.F) {
-	fuzzCodec(f, &ack{skew: -6000, released: 40_000, led: []partitionAck{{3, 49_000, true}, {500, 0, false}}},
+	fuzzCodec(f, &ack{skew: -6000, released: 40_000, led: []partitionAck{{3, 49_000, true}, {500, 0, false}}, turnout: turnout{5, 1, []string{"acme"}}},
 		func(r *ack) []byte { return r.encode(50_000) },
 		func(body []byte) (*ack, error) { return decodeAck(body, 50_000) })
 }

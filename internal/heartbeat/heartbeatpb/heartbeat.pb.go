@@ -43,8 +43,10 @@ type Message struct {
 	// A bitmap of the partitions whose holds have been left out. Their leaders count the intake as alive, and record no new time.
 	Deferred []byte `protobuf:"bytes,8,opt,name=deferred,proto3" json:"deferred,omitempty"`
 	// From cluster version 11 on, the complete partitions that have a through of their own, and how long before the heartbeat's time each is.
-	Partial       []uint32 `protobuf:"varint,9,rep,packed,name=partial,proto3" json:"partial,omitempty"`
-	PartialAges   []int64  `protobuf:"varint,10,rep,packed,name=partial_ages,json=partialAges,proto3" json:"partial_ages,omitempty"`
+	Partial     []uint32 `protobuf:"varint,9,rep,packed,name=partial,proto3" json:"partial,omitempty"`
+	PartialAges []int64  `protobuf:"varint,10,rep,packed,name=partial_ages,json=partialAges,proto3" json:"partial_ages,omitempty"`
+	// From cluster version 11 on, whether most tenants have stopped writing, by the turnouts in the intake's last acks.
+	MostStopped   bool `protobuf:"varint,11,opt,name=most_stopped,json=mostStopped,proto3" json:"most_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Message) GetPartialAges() []int64 {
 		return x.PartialAges
 	}
 	return nil
+}
+
+func (x *Message) GetMostStopped() bool {
+	if x != nil {
+		return x.MostStopped
+	}
+	return false
 }
 
 // Probes are an intake's of --external-url, in the last 5 s.
@@ -314,6 +323,10 @@ type Ack struct {
 	Behind []int64 `protobuf:"zigzag64,5,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// Whether the partition's clock waits for the intake.
 	Awaited []bool `protobuf:"varint,6,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// From cluster version 11 on: how many tenants have lately written to those partitions, how many of them are overdue, and up to three of these.
+	Tenants        uint32   `protobuf:"varint,7,opt,name=tenants,proto3" json:"tenants,omitempty"`
+	OverdueTenants uint32   `protobuf:"varint,8,opt,name=overdue_tenants,json=overdueTenants,proto3" json:"overdue_tenants,omitempty"`
+	OverdueNames   [][]byte `protobuf:"bytes,9,rep,name=overdue_names,json=overdueNames,proto3" json:"overdue_names,omitempty"`
 	// The fields that follow answer only a message that has senders.
 	// Unless it is zero, how far the intake's clock is ahead of the time that the node goes by, when nothing shows which is right.
 	DisputedSkew int64 `protobuf:"zigzag64,14,opt,name=disputed_skew,json=disputedSkew,proto3" json:"disputed_skew,omitempty"`
@@ -391,6 +404,27 @@ func (x *Ack) GetBehind() []int64 {
 func (x *Ack) GetAwaited() []bool {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Ack) GetTenants() uint32 {
+	if x != nil {
+		return x.Tenants
+	}
+	return 0
+}
+
+func (x *Ack) GetOverdueTenants() uint32 {
+	if x != nil {
+		return x.OverdueTenants
+	}
+	return 0
+}
+
+func (x *Ack) GetOverdueNames() [][]byte {
+	if x != nil {
+		return x.OverdueNames
 	}
 	return nil
 }
@@ -671,7 +705,7 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\x99\x03\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xbc\x03\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
@@ -684,7 +718,8 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\bdeferred\x18\b \x01(\fR\bdeferred\x12\x18\n" +
 	"\apartial\x18\t \x03(\rR\apartial\x12!\n" +
 	"\fpartial_ages\x18\n" +
-	" \x03(\x03R\vpartialAgesJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
+	" \x03(\x03R\vpartialAges\x12!\n" +
+	"\fmost_stopped\x18\v \x01(\bR\vmostStoppedJ\x04\b\x05\x10\x06\"\xb4\x01\n" +
 	"\x06Probes\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\bR\x04sent\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12\x16\n" +
@@ -696,7 +731,7 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\aTargets\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
-	"partitions\"\xfe\x01\n" +
+	"partitions\"\xe6\x02\n" +
 	"\x03Ack\x12\x12\n" +
 	"\x04skew\x18\x01 \x01(\x12R\x04skew\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\x03R\breleased\x12'\n" +
@@ -705,7 +740,10 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\rR\n" +
 	"partitions\x12\x16\n" +
 	"\x06behind\x18\x05 \x03(\x12R\x06behind\x12\x18\n" +
-	"\aawaited\x18\x06 \x03(\bR\aawaited\x12#\n" +
+	"\aawaited\x18\x06 \x03(\bR\aawaited\x12\x18\n" +
+	"\atenants\x18\a \x01(\rR\atenants\x12'\n" +
+	"\x0foverdue_tenants\x18\b \x01(\rR\x0eoverdueTenants\x12#\n" +
+	"\roverdue_names\x18\t \x03(\fR\foverdueNames\x12#\n" +
 	"\rdisputed_skew\x18\x0e \x01(\x12R\fdisputedSkew\x12'\n" +
 	"\x0fconfirmed_ahead\x18\x0f \x01(\x12R\x0econfirmedAhead\"G\n" +
 	"\tQuestions\x12:\n" +

@@ -81,3 +81,20 @@ func TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard(t *testing.T
 	}
 	cutInTurn(t, 0)
 }
+
+// A narrow tenant is on three nodes, so no node need know all of three.
+func TestThreeTenantsThatStopTogetherAreAwaitedThoughTheyShareNoNode(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 7, 0, unwatched, true, likePrometheus, func(w *world) {
+		var hosts []*agent
+		for i := range 3 {
+			team := w.newTenant(fmt.Sprintf("%c", 'a'+i), tenant.Defaults())
+			w.announceTenant(team)
+			a := settleAt(team.newAgent(team.id+"0"), w.nodes[0])
+			a.slow, a.failsUnseen = false, true
+			w.teams, team.agents, hosts = append(w.teams, team), []*agent{a}, append(hosts, a)
+		}
+		w.Pass(3 * time.Minute)
+		requireCutAwaited(w, hosts)
+	})
+}
