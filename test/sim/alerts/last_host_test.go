@@ -12,6 +12,12 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
+func onAllPartitions() tenant.Settings {
+	s := tenant.Defaults()
+	s.Partitions = partitions
+	return s
+}
+
 // Four hosts write to the first node, and two to the second. Each calls its exporter by the same name, and only a label
 // of its own tells it apart. A loopback address makes `host` such a label, which names no machine.
 func TestHostsOfOneNameAreAwaitedWhenTheirWayToOneOfTwoNodesIsCut(t *testing.T) {

@@ -92,12 +92,6 @@ func (w *world) newTeam(id string) *team {
 }
 
 // newTenant returns a team with the basic rules and no agents.
-func onAllPartitions() tenant.Settings {
-	s := tenant.Defaults()
-	s.Partitions = partitions
-	return s
-}
-
 func (w *world) newTenant(id string, settings tenant.Settings) *team {
 	if w.believesGapsAtOnce {
 		settings.ConfirmSeconds = new(0.0)
