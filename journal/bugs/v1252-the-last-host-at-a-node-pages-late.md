@@ -19,4 +19,4 @@ The comparison allows for the five seconds by which clocks may differ. Only a le
 
 ## The test
 
-`TestTheLastHostOfANodeWhoseClockIsAheadPagesInTime`. The early watermark that this page also listed had another cause: [W100](w100-the-first-host-to-miss-its-turn.md).
+`TestTheLastHostOfANodeWhoseClockIsAheadPagesInTime`. The early watermark that this page also listed had another cause: [W150](w150-the-first-host-to-miss-its-turn.md).

@@ -82,7 +82,7 @@ func TestTheFirstHostToMissItsTurnPagesNobodyWhenMostTenantsFollow(t *testing.T)
 }
 
 func TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard(t *testing.T) {
-	if knownbug.Open(t, "W100", "false page") {
+	if knownbug.Open(t, "W150", "false page") {
 		return
 	}
 	cutInTurn(t, 0)

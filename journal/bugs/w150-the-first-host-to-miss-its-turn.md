@@ -1,4 +1,4 @@
-# W100: the first host to miss its turn can page when most tenants are cut off
+# W150: the first host to miss its turn can page when most tenants are cut off
 
 Area: Late data
 
