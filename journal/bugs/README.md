@@ -348,11 +348,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V102: tenants that flood a slow intake hold all others **(open)**](v102-two-flooding-tenants-hold-all-others.md)
 - [V1250: hosts that were cut off from one of two nodes paged falsely](v1250-several-hosts-at-a-node-were-taken-for-one.md)
 - [V1251: rules stood for as long as the nodes' date was ahead](v1251-rules-stood-for-as-long-as-the-date-was-ahead.md)
-- [V1252: the page of the last host at a node can come late **(open)**](v1252-the-last-host-at-a-node-pages-late.md)
+- [V1252: the page of the last host at a node came late](v1252-the-last-host-at-a-node-pages-late.md)
 - [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
 - [W14: a new series of a known host was not awaited in that host's aggregate](w14-new-series-of-a-known-host.md)
+- [W150: the first host to miss its turn can page when most tenants are cut off **(open)**](w150-the-first-host-to-miss-its-turn.md)
 - [Y10: an import ended the wait for a sender whose node was lost](y10-import-ended-a-wait.md)
 
 ## Rules and the pager
