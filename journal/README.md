@@ -93,6 +93,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
 | [How does a head store a scrape's time once?](shared-timelines.md) | Series share a timeline while their times agree | A copy in each series |
+| [What do a target's series share in memory?](rows.md) | A row in the series table and one in the index, in [huge pages that last](huge-pages-that-last.md) | Shapes on the wire, and tiles |
 | [And a block?](compact-blocks.md) | Rows refer to a target's times and labels | Zstandard on top (3a6aac5f) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
 | [Where does history live?](history.md) | In shared blocks, sealed by position in the log | Files of each replica's own (ab3d8f4); sealing by timestamp; rarer snapshots |
