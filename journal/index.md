@@ -85,6 +85,7 @@
 - [Where does history live?](history.md)
 - [Host tags are a join](host-tags-are-a-join.md)
 - [Weigh a request before parsing it](hostile-requests.md)
+- [Huge pages that last](huge-pages-that-last.md)
 - [Bringing history in, and letting it leave](import-and-export.md)
 - [An irregular fleet for the benchmark](irregular-fleet.md)
 - [Joins, subqueries and native histograms on the nodes](joins.md)
@@ -162,6 +163,7 @@
 - [Connections that wait](resting-connections.md)
 - [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md)
 - [Restores and later edits](restores-and-edits.md)
+- [Rows in memory, and no shapes on the wire](rows.md)
 - [What a tenant's rules may cost](rule-limits.md)
 - [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
 - [Comparing rules with Prometheus's rule manager](rules-against-prometheus.md)
