@@ -26,6 +26,8 @@ type environment struct {
 	wrapBucket func(bucket.Bucket) bucket.Bucket
 	catalogCut func() bool
 	routes     func(*node) []rest.Route
+	// alwaysSweep is as in writeloop.Server.
+	alwaysSweep bool
 }
 
 // logLimits returns the limits of the replicated logs. Those count ticks of real time, which a fast clock does not hasten.

@@ -3,10 +3,13 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +43,9 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	}
 	cfg := localcluster.Config{Binary: cmp.Or(r.OldBinary, r.Binary), Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
 	cfg.Env = []string{"TIDEMARK_PLAIN_SECRETS=true"} // Its backups have pagers, and it has no token.
+	if cfg.Certificate = r.Certificate; r.Swept {
+		cfg.Env = append(cfg.Env, "TIDEMARK_ALWAYS_SWEEP=1")
+	}
 	bucket, err := filepath.Abs(filepath.Join(r.Dir, "bucket"))
 	if err != nil {
 		return err
@@ -77,6 +83,17 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	}
 	r.machines = &local{ctx: ctx, cluster: cluster, binary: r.Binary, dir: r.Dir, nodes: slices.Clone(cluster.Nodes)}
 	return nil
+}
+
+// checkSwept requires that the lane has taken ten writes at some node, since that last started.
+func (r *run) checkSwept(ctx context.Context) error {
+	many := regexp.MustCompile(`\ntidemark_intake_lane_requests_total \d{2}`)
+	for _, i := range r.nodes.Members() {
+		if metrics, err := r.nodes.Call(ctx, i, http.MethodGet, "/metrics", "", nil); err == nil && many.Match(metrics) {
+			return nil
+		}
+	}
+	return errors.New("no node shows that writes took the lane, so the run proves nothing of it")
 }
 
 func (l *local) Node(i int) *localcluster.Node {

@@ -65,6 +65,10 @@ type Config struct {
 	// BlockDuration, unless 0, has points sealed so often. Bucket gives the cluster a folder for its blocks.
 	BlockDuration time.Duration
 	Bucket        bool
+	// Swept has the nodes, which need the tag faults, serve writes as crowded ones do. It is an error if they then do not.
+	Swept bool
+	// Certificate is as in localcluster.Config. No other program that a run starts trusts it.
+	Certificate string
 	// URLs are instead the nodes of a running cluster, which must send its alerts to Listen.
 	URLs   []string
 	Listen string
@@ -187,6 +191,11 @@ func (r *run) runAt(ctx context.Context, self string) (check.Report, error) {
 	}
 	r.nodes = client.NewNodes(urls)
 	defer r.nodes.Close()
+	if r.Certificate != "" {
+		if err := r.nodes.Trust(r.Certificate); err != nil {
+			return check.Report{}, err
+		}
+	}
 	stop, err := r.startPrograms(ctx, self+"/tap")
 	defer stop()
 	if err != nil {
@@ -195,7 +204,11 @@ func (r *run) runAt(ctx context.Context, self string) (check.Report, error) {
 	if err := r.prepare(ctx); err != nil {
 		return check.Report{}, err
 	}
-	return r.record(ctx, self)
+	report, err := r.record(ctx, self)
+	if err == nil && r.Swept {
+		err = r.checkSwept(ctx)
+	}
+	return report, err
 }
 
 // outstays reports whether a node is to stay dead until it is replaced.

@@ -102,6 +102,7 @@ func TestPromises(t *testing.T) {
 
 // run keeps the evidence of a failure.
 func run(t *testing.T, cfg verify.Config) check.Report {
+	takeTheLane(t, &cfg)
 	var err error
 	cfg.Dir, err = os.MkdirTemp("", "tidemark-"+filepath.Base(t.Name())+"-")
 	require.NoError(t, err)

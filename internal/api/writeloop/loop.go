@@ -93,6 +93,9 @@ func (l *loop) takeOver(conn net.Conn, ahead *bufio.Reader, first *http.Request)
 	if l.untilParked = writesToPark; history.mixed {
 		l.untilParked = mixedWritesToPark
 	}
+	if l.server.AlwaysSweep {
+		l.untilParked = 1
+	}
 	l.state.Store(serving)
 	r := first.WithContext(l.handlerCtx)
 	// net/http has no more use for the request, but keeps it while attend runs, and its head may take megabytes.

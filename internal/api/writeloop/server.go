@@ -41,6 +41,9 @@ type Server struct {
 	*http.Server
 	// Lane, if it is set before the first sweep, is offered each swept write.
 	Lane Lane
+	// AlwaysSweep, if it is set before the server serves, has it sweep under any load. It gains nothing, and delays the writes
+	// of a calm node. It is for fault tests, whose load is too light to reach the lane: see journal/the-lane.md.
+	AlwaysSweep bool
 
 	handler   http.Handler
 	isWrite   func(path string) bool

@@ -18,6 +18,8 @@ const (
 	askEvery = 250 * time.Millisecond
 	// busyPause is how long the sweeper pauses if it lacks room, or on a calm node if a connection that is being served has more to read.
 	busyPause = 2 * time.Millisecond
+	// forcedPause lies between the sweeps that only AlwaysSweep asks for.
+	forcedPause = 5 * time.Millisecond
 	// A crowded node parks a connection once it has brought writesToPark small writes in a row. Moving its socket takes five
 	// system calls. A query would wait for the sweep too, so a connection that has brought one, as a proxy's does, needs more.
 	writesToPark, mixedWritesToPark = 2, 64
@@ -60,6 +62,9 @@ func (s *Server) Sweep(ctx context.Context, pace Pace, hurry <-chan struct{}) er
 			s.closeParked(now - s.IdleTimeout)
 		}
 		wait, crowded := pace()
+		if s.AlwaysSweep && !crowded {
+			wait, crowded = forcedPause, true
+		}
 		if w.crowded.Store(crowded); !crowded && tookAll {
 			set.Await(ctx, askEvery)
 			continue

@@ -2,8 +2,12 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"net"
+	"net/http"
 	"net/http/httptrace"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -39,6 +43,22 @@ func dialTimed(ctx context.Context, network, address string) (net.Conn, error) {
 		return nil, err
 	}
 	return &timedConn{Conn: conn}, nil
+}
+
+// Trust has the clients, which must not have started, trust the certificate in a PEM file.
+func (n *Nodes) Trust(file string) error {
+	text, err := os.ReadFile(file)
+	dialer := &tls.Dialer{Config: &tls.Config{RootCAs: x509.NewCertPool()}}
+	dialer.Config.RootCAs.AppendCertsFromPEM(text)
+	// The clock is read around TLS, so that a handshake is not taken for a request's departure.
+	n.http.Transport.(*http.Transport).DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &timedConn{Conn: conn}, nil
+	}
+	return err
 }
 
 func (c *timedConn) Write(b []byte) (int, error) {
