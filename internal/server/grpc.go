@@ -4,24 +4,24 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/h2"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 )
 
 // serveGRPC opens --grpc-listen, if it is given. It must come before the first port is served.
 func (p *process) serveGRPC() error {
 	p.ports = []*conntrack.Listener{p.listener}
-	p.grpc = &http.Server{
-		Handler:           writeapi.GRPC(&p.front),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      2 * time.Minute,
-		IdleTimeout:       5 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
+	p.grpc = &h2.Server{
+		Handler:        writeapi.GRPC(&p.front),
+		PrefaceTimeout: 10 * time.Second,
+		ReadTimeout:    time.Minute,
+		WriteTimeout:   2 * time.Minute,
+		IdleTimeout:    5 * time.Minute,
+		ErrorLog:       slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	if p.cfg.GRPCListen == "" {
 		return nil

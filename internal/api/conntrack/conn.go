@@ -33,6 +33,8 @@ type conn struct {
 	seen     atomic.Bool   // its request has been Seen, and has no answer yet
 	cleared  atomic.Uint64 // the last round in which it had nothing unseen
 	readDone atomic.Bool   // it will be read no more
+	// unseen is for HTTP/2 alone. See http2.go.
+	unseen atomic.Pointer[stream]
 
 	since     atomic.Int64 // when it was accepted or last written to, by the Listener's time
 	factor    atomic.Int64 // what each byte that it reads is charged

@@ -3,6 +3,8 @@ package conntrack
 import (
 	"bytes"
 	"io"
+	"log"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,14 +15,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/harborlight/tidemark/internal/api/h2"
 )
 
 func serveHTTP2(t *testing.T, handler http.HandlerFunc) *Listener {
 	in, err := listen(t).ListenBeside("127.0.0.1:0")
 	require.NoError(t, err)
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Hour}
+	server := &h2.Server{Handler: handler, PrefaceTimeout: time.Hour, ReadTimeout: time.Hour, WriteTimeout: time.Hour, IdleTimeout: time.Hour, ErrorLog: log.Default()}
 	go func() { _ = in.ServeHTTP2(server, nil) }()
-	t.Cleanup(func() { _ = server.Close() })
+	t.Cleanup(server.Close)
 	return in
 }
 
@@ -28,12 +32,13 @@ func serveHTTP2(t *testing.T, handler http.HandlerFunc) *Listener {
 type framer struct {
 	*http2.Framer
 	next uint32
+	conn net.Conn
 }
 
 func dialHTTP2(t *testing.T, in *Listener) *framer {
 	c := send(t, in, http2.ClientPreface)
 	go func() { _, _ = io.Copy(io.Discard, c) }()
-	f := &framer{http2.NewFramer(c, nil), 1}
+	f := &framer{http2.NewFramer(c, nil), 1, c}
 	require.NoError(t, f.WriteSettings())
 	return f
 }
@@ -71,6 +76,53 @@ func TestAStreamIsAwaitedThoughOthersOfItsConnectionAreSeen(t *testing.T) {
 	close(free)
 	require.True(t, catchesUp(t, in, time.Minute))
 	require.EqualValues(t, 3, seen.Load())
+}
+
+// The reader has gone back to the socket in each case, so only the request itself can keep CatchUp waiting.
+func TestTheLastStreamIsAwaitedWhateverFollowsIt(t *testing.T) {
+	for name, follow := range map[string]func(*framer) error{
+		"nothing":   func(*framer) error { return nil },
+		"its reset": func(f *framer) error { return f.WriteRSTStream(1, http2.ErrCodeCancel) },
+		"the end":   func(f *framer) error { return f.conn.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			stuck, free := make(chan struct{}), make(chan struct{})
+			in := serveHTTP2(t, func(_ http.ResponseWriter, r *http.Request) {
+				close(stuck)
+				<-free
+				MarkSeen(r.Context())
+				<-t.Context().Done()
+			})
+			f := dialHTTP2(t, in)
+			f.open(t, "/")
+			<-stuck
+			require.NoError(t, follow(f))
+			require.False(t, catchesUp(t, in, 100*time.Millisecond))
+			require.False(t, catchesUp(t, in, 100*time.Millisecond))
+			close(free)
+			require.True(t, catchesUp(t, in, time.Minute))
+		})
+	}
+}
+
+// Otherwise a client whose next request is always there could keep a round from ending.
+func TestARoundDoesNotAwaitAStreamThatCameAfterIt(t *testing.T) {
+	stuck := make(chan struct{})
+	in := serveHTTP2(t, func(http.ResponseWriter, *http.Request) {
+		close(stuck)
+		<-t.Context().Done()
+	})
+	f := dialHTTP2(t, in)
+	round := in.round.Add(1)
+	require.NoError(t, f.WritePing(false, [8]byte{}))
+	require.Eventually(t, func() bool {
+		conns := in.openConns()
+		return len(conns) == 1 && conns[0].cleared.Load() == round
+	}, time.Minute, time.Millisecond)
+	f.open(t, "/")
+	<-stuck
+	require.Empty(t, behind(in.openConns(), round))
+	require.Len(t, behind(in.openConns(), in.round.Add(1)), 1)
 }
 
 func TestAClientOfHTTP2CannotKeepCatchUpWaiting(t *testing.T) {

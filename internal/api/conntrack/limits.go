@@ -216,7 +216,7 @@ func (u *usage) evict(bytes int64) (freed int64) {
 		if freed >= bytes || c.clientCost <= share {
 			break
 		}
-		if c.conn.carriesNoWrite() || c.conn.waitsForClient() {
+		if (c.conn.carriesNoWrite() || c.conn.waitsForClient()) && c.conn.unseen.Load() == nil {
 			c.conn.evict()
 			freed += c.cost
 		}

@@ -342,7 +342,8 @@ func behind(conns []*conn, round uint64) []*conn {
 			clogged := fds[i].Revents&unix.POLLOUT == 0
 			// A descriptor that has been replaced meanwhile may have been closed, or be another file's.
 			unsure := !polled || c.handle.Load() != handles[i]
-			if (unsure || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round) {
+			isReading := (unsure || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round)
+			if isReading || c.hasUnseenStream(round) {
 				kept = append(kept, c)
 			}
 		}
