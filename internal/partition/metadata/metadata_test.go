@@ -198,3 +198,22 @@ func FuzzCalls(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAgentsListIsKnownThoughTheFleetHasMoreDescriptionsThanAreRemembered(t *testing.T) {
+	c, all := new(world).service(), gauges(0, 100, "Known.")
+	require.Equal(t, len(all), c.Note(named("a"), all))
+	c.flush(t.Context())
+	for n := range uint64(maxRemembered) {
+		c.seen[n] = struct{}{}
+	}
+	require.Equal(t, len(all), c.Note(named("b"), all))
+	require.Zero(t, c.Note(named("a"), all))
+}
+
+func TestAListThatDidNotFitIsNotTakenForKnown(t *testing.T) {
+	c, all := new(world).service(), gauges(0, 1500, strings.Repeat("x", 1000))
+	first := c.Note(named("a"), all)
+	c.flush(t.Context())
+	require.Less(t, first, len(all))
+	require.Equal(t, len(all)-first, c.Note(named("a"), all))
+}

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,8 @@ const (
 	// The service forgets which descriptions it has seen when there are this many, and at this interval.
 	maxRemembered = 1 << 20
 	forgetEvery   = time.Hour
+	// maxLists is the same for whole lists of them.
+	maxLists = 1 << 18
 
 	flushInterval        = 500 * time.Millisecond
 	callTimeout          = 2 * time.Second
@@ -61,6 +64,10 @@ type Service struct {
 	seen         map[uint64]struct{}         // fingerprints of the descriptions that are stored or waiting to be
 	waiting      map[uint64]*pendingMetadata // by hashTenant
 	waitingBytes int
+	// lists has the fingerprints of whole requests' descriptions, all of which have been seen. An agent sends the same each time,
+	// so that takes one lookup, and a fleet fits here that would overflow seen. forgotten counts how often they were found stale.
+	lists     map[uint64]struct{}
+	forgotten uint64
 }
 
 type pendingMetadata struct {
@@ -78,6 +85,7 @@ func NewService(cfg Config) *Service {
 		wake:    wakeup.New(),
 		seen:    map[uint64]struct{}{},
 		waiting: map[uint64]*pendingMetadata{},
+		lists:   map[uint64]struct{}{},
 	}
 	remote.Handle(cfg.Client, methodStore, s.serveStore)
 	remote.Handle(cfg.Client, methodLookup, s.serveLookup)
@@ -100,26 +108,53 @@ func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
 // Note queues a copy of each description that this node has not seen before, and returns how many it queued. It is
 // on the write path, so it never waits for the network, and allocates nothing if all are known.
 func (s *Service) Note(t *tenant.Tenant, all []model.Metadata) (added int) {
-	owner := s.hashTenant(t)
+	owner, list := s.hashTenant(t), uint64(0)
+	for _, d := range all {
+		list = bits.RotateLeft64(list, 23)*0x9e3779b97f4a7c15 + s.fingerprint(owner, d)
+	}
 	s.mu.RLock()
-	first := slices.IndexFunc(all, func(d model.Metadata) bool {
-		_, known := s.seen[s.fingerprint(owner, d)]
-		return !known
-	})
-	s.mu.RUnlock()
-	if first < 0 {
+	if _, known := s.lists[list]; known {
+		s.mu.RUnlock()
 		return 0
 	}
+	first, forgotten := slices.IndexFunc(all, func(d model.Metadata) bool {
+		_, known := s.seen[s.fingerprint(owner, d)]
+		return !known
+	}), s.forgotten
+	s.mu.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, d := range all[first:] {
+	whole := true
+	if first >= 0 {
+		added, whole = s.queue(t, all[first:])
+	}
+	if whole && forgotten == s.forgotten {
+		if len(s.lists) >= maxLists {
+			clear(s.lists)
+		}
+		s.lists[list] = struct{}{}
+	}
+	return added
+}
+
+// forgetLists is called with mu held, when some description that has been seen must be stored again.
+func (s *Service) forgetLists() {
+	s.lists = map[uint64]struct{}{}
+	s.forgotten++
+}
+
+// queue is called with mu held. It reports whether there was room for all that are new.
+func (s *Service) queue(t *tenant.Tenant, all []model.Metadata) (added int, whole bool) {
+	defer s.wake.Send()
+	owner := s.hashTenant(t)
+	for _, d := range all {
 		key := s.fingerprint(owner, d)
 		p := s.waiting[owner]
 		if _, known := s.seen[key]; known {
 			continue
 		}
 		if s.waitingBytes >= maxWaitingBytes || (p != nil && p.bytes >= maxTenantWaitingBytes) {
-			break
+			return added, false
 		}
 		if p == nil {
 			p = &pendingMetadata{tenant: t}
@@ -134,8 +169,7 @@ func (s *Service) Note(t *tenant.Tenant, all []model.Metadata) (added int) {
 		p.bytes += size(d)
 		s.waitingBytes += size(d)
 	}
-	s.wake.Send()
-	return added
+	return added, true
 }
 
 // Run stores the queued descriptions until ctx ends.
@@ -149,6 +183,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-forget.C:
 			s.mu.Lock()
 			s.seen = map[uint64]struct{}{}
+			s.forgetLists()
 			s.mu.Unlock()
 		case <-s.wake:
 			s.flush(ctx)
@@ -189,6 +224,7 @@ func (s *Service) store(ctx context.Context, t *tenant.Tenant, all []model.Metad
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.forgetLists()
 	for _, d := range all {
 		delete(s.seen, s.fingerprint(s.hashTenant(t), d))
 	}
