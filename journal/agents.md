@@ -35,7 +35,7 @@ Promoting only some attributes merges series too: two pods without `service.inst
 | A server of our own on `http2.Framer` | Flow control and HPACK's limits are a library's job |
 | **A gate below `net/http` that stays shut after a request's headers until it is seen** | HTTP/1's invariant holds again, so catching up and evicting are unchanged |
 
-The gate also watches what the server writes, since that may reset or answer a stream without calling the handler. A request's headers can lie behind other requests' bodies, so the socket's buffer is fixed at 256 KiB, which bounds how much must be read to be sure of them.
+The gate has since given way to [a server of our own](a-server-for-grpc.md), for its cost. It also watched what the server wrote, since that may reset or answer a stream without calling the handler. A request's headers can lie behind other requests' bodies, so the socket's buffer is fixed at 256 KiB, which bounds how much must be read to be sure of them.
 
 **A gRPC sender stays on one node,** and a TCP balancer adds no header. It would be taken for a sender that knows only that node, and be awaited whenever the node is away. So a call that names the host of `--external-url`, at any port, counts as balanced.
 In a rolling restart the watermarks of a real SDK and Collector then stay 16 s behind, as in good health. Without that rule they fell 106 and 117 s behind (one run each).

@@ -29,6 +29,19 @@ One node was sent two writes of 60 lines on each connection, which then fell sil
 The last figure in each of the first two rows is from a machine of 32 cores, with 800 senders at once in place of 200. We did not find out how much of it is left over from those.
 **The runs had 6,000 to 11,000 connections, not the 100,000 of the target**, since a process here may open only 20,000 files. The kernel's memory for a socket is not counted.
 
+### What each further connection costs
+
+Those figures divide all growth by the connections, and so include what the senders' burst left behind. So one node of 16 GiB was given ever more connections, with two writes of 60 lines on each, and its live heap and stacks were read at each step. This is one run of each.
+
+| Connections | MiB | Bytes for each further one | MiB with TLS | Bytes for each further one |
+|---|---|---|---|---|
+| 2,000 | 51.6 | | 57.0 | |
+| 7,000 | 62.2 | 2,220 | 109.8 | 11,070 |
+| 11,000 | 71.5 | 2,440 | 150.3 | 10,620 |
+
+The goroutines did not grow. At that rate 100,000 would take 220 MiB, or 1.0 GiB with TLS, which is within the target of 4 and 12 KiB. **That is an extrapolation.** The hard limit here is 20,000 files, and cannot be raised.
+Offered 14,000, the node kept 11,900, or 11,550 with TLS, and answered the rest with `Connection: close`, as it should at four fifths of its share of the descriptors.
+
 Connections of gRPC, those whose last request was no small write, and a proxy's that also bring queries, still keep their goroutines.
 
 ## What went wrong
