@@ -167,6 +167,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Harborlight on 96 cores](harborlight.md): how two thirds of it did, and what stops the rest.
 - [The first attempt at that](harborlight-at-half.md), which held half.
 - [A lane for plain writes](the-lane.md): a second front door, and one intake that pauses without a stack. [Connections that wait](resting-connections.md) keep no goroutine.
+- [The cost of a request](the-cost-of-a-request.md) at full size is misses of the cache. [A server of our own for gRPC](a-server-for-grpc.md).
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 
 ## Running it

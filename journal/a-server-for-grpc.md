@@ -24,7 +24,7 @@ One node with one copy took 75,000 points a second in requests of 63, with gzip,
 | OTLP over gRPC | 1.48 | 1.27 | **0.97** |
 | OTLP over HTTP/1, which it does not touch | 0.65 | 0.49 | 0.46 |
 
-[The table of formats](the-cost-of-a-request.md#formats) has three more runs. **gRPC still costs about twice what HTTP/1 does.** Of 705 µs a request, reading and parsing its frames took 150, Go's scheduler 65 and the answer 33.
+[The table of formats](the-cost-of-a-request.md#formats) has further runs. **gRPC still costs about twice what HTTP/1 does.** Of 705 µs a request, reading and parsing its frames took 150, Go's scheduler 65 and the answer 33.
 Each request still wakes a thread twice and finds its caches cold, so the intake's own steps cost more too. Sweeps are what spare HTTP/1 that.
 
 ## How it was tried

@@ -56,7 +56,7 @@ One node with one copy took 75,000 points a second with TLS and tokens. Small re
 | OTLP over gRPC | .76 .69 .75, then .75 .66 .68 | .27 .27 .26, then .24 .27 .23 |
 
 **Small requests over gRPC are the dearest, at twice the cost of the same over HTTP/1.** They are not swept. `net/http` passes each through four goroutines, which with the scheduler take two fifths of the node.
-A lane for them needs an HTTP/2 server of our own. Among large requests the line protocol is the dearest.
+A lane for them needs [an HTTP/2 server of our own](a-server-for-grpc.md). Among large requests the line protocol is the dearest.
 
 ## How far from the floor
 
@@ -85,4 +85,20 @@ Rows fit in at `Intake.decode` and `write.begin`, which both paths call, and nee
 
 **The runs of `make test-faults` are too light to be swept**: the counter of the lane stayed at 0 in the one that we looked at. So we also ran some on a build whose sweeper always takes the node for crowded, and parks a connection after one write.
 Nearly half of its writes took the lane. Twelve runs passed on it, each at the first try: seeds 1, 2, 3, 11 and 25, `intake-paused`, `overload`, `tenant-refused`, `late-intake`, `pauses-in-a-row`, `lagging-partition` and `rolling-restart`.
-None had TLS. That build is two edits in `writeloop/sweep.go`: both counts of writes to park are 1, and a pace that is not crowded becomes 5 ms. CI has no such run yet.
+None had TLS.
+
+A program with the tag `faults` now does the same if `TIDEMARK_ALWAYS_SWEEP` is set, and [nine of CI's runs](changed-tests/nine-runs-take-the-lane.md) set it.
+
+**The first such switch (d38051dc) was itself broken.** It ignored a connection's count of writes to park, which is also how a sweep gives away what is no write. So a connection whose client had closed it was read, parked and read again for ever, and `CatchUp` waited for it.
+`seed-1` showed that beside a control which passed: all three intakes fell silent, and refused every write from then on. No node without the switch can do that. It may be why 18 of 26 forced runs once failed, but their evidence is gone.
+
+With the switch mended, on a machine with a load of 80 to 180:
+
+| Runs | With the lane | Control, at the same time |
+|---|---|---|
+| The nine, on the build of that hour | Seven passed. **`seed-2` and `seed-3` had stalled writes**, and the second one read that got no complete answer in time. Most came in the same 15 s of both, when our own benchmark began on their cores at a higher priority | None |
+| Those two again, and `fan-out` | Passed | Kept every promise |
+| `three-failures` | **Seven writes stalled**, as twelve benchmarks began on its cores. The slowest took 7.0 s | Passed. Its slowest took 7.7 s |
+| The nine, with narrow tenants and the changes of [the next page](the-cost-of-a-request.md) | All passed | None |
+
+In no run was a point lost, an answer wrong, or a page false or missed. The controls of the nine fail the check that the lane was used, as they should.

@@ -86,7 +86,7 @@ On this network the limit for a typical dashboard is two round trips of about 3.
 1. **With a zone dark the machines wait, so the next change is in how they coordinate.** They are 31% idle, and a typical dashboard waits 25 ms for majorities, against 3 in health. A tenant has 8 partitions or more, so nearly every read meets the slowest of 16 nodes.
    Narrow tenants would make most reads meet two. Not reading from the last majority at all would take leaders' leases, and so a bound on clocks. Neither is built.
 2. **The p99 is worst while windows are held.** It was 270 to 825 ms in those 110 s, and 190 to 350 in the minute after. Dashboards check series for gaps then, and for 40 s early passes ran 8,000 to 17,000 times a second. We have not shown that those are the cause.
-3. **The nodes take ten times the limit, and these changes took only 4 cores off 67.** The survey of senders fell by 4.4. Writes did not fall, though [the lane](the-lane.md) saves 14% on three nodes. We have not traced why. The first run had no limits to apply.
+3. **The nodes take ten times the limit, and these changes took only 4 cores off 67.** The survey of senders fell by 4.4. Writes did not fall, though [the lane](the-lane.md) saves 14% on three nodes. [Its saving lies outside that row](the-cost-of-a-request.md).
    Serving requests is 25% of the profile, scans 18%, applying 11%, system calls 11% and Go's scheduler 6%.
 4. **A zone's return holds all windows again,** for 100 s.
 

@@ -19,4 +19,14 @@ In `three-failures` the median write took 2 to 5 s for four seconds, at both liv
 - Huge pages were new on small nodes, but the kernel had counted no stall for compaction.
 - Both runs were played on that build and on 375ddd35 at the same time, on the same four cores. All four passed. The new build took 226 and 243 processor seconds, and the old 227 and 259.
 
-Both passed in the next run of CI, which had the machine to itself. We saw no sign that the code has got slower. Starvation is likely, and not proved. Both stalls came as a fault ended, so look first at what a return costs with 512 partitions.
+Both passed in the next run of CI, which had the machine to itself. We saw no sign that the code has got slower. Starvation is likely, and not proved.
+
+Both stalls came as a fault ended, so each node's processor time was read every second, in one run of each. Both runs passed.
+
+| Cores for each node | Before the faults | In the busiest second, as the fault ended | Afterwards |
+|---|---|---|---|
+| `fan-out` | 0.25 | 0.54 to 0.59 | About 0.4, for 20 s |
+| `three-failures` | 0.23 | 0.46 to 0.72 | About 0.3, for 10 s |
+
+So a return doubles what the nodes need, and that is when a short machine would first show. `three-failures` also failed in just this way when other work took its cores for 15 s, [beside a control](../the-lane.md#under-faults) whose slowest write took 7.7 s.
+That makes starvation likelier. It does not show that nothing else can stall a write.
