@@ -9,6 +9,7 @@
 - [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
+- [A server of our own for gRPC's port](a-server-for-grpc.md)
 - [How do all series of a target get the same half?](a-targets-half.md)
 - [Why were dashboards slow while a zone was dark?](a-zone-at-full-load.md)
 - [One admission controller](admission.md)
@@ -204,6 +205,7 @@
 - [The assumptions that are left](the-assumptions-that-are-left.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [The coordinator's part of a query](the-coordinator.md)
+- [The cost of a request](the-cost-of-a-request.md)
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
 - [What becomes of the gaps that version 8 left in recorded series?](the-gaps-of-version-8.md)

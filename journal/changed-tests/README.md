@@ -47,6 +47,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
 - [Mutes by the time of a punctual alert's data](mutes-by-the-time-of-the-data.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
+- [Nine fault runs take the lane](nine-runs-take-the-lane.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
 - [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
 - [The tests of the loops that one controller replaced](one-admission-controller.md)
