@@ -21,9 +21,9 @@ We guessed that requests left the lane, or that sweeps were small. Neither was s
 | | µs | Floor |
 |---|---|---|
 | Decompressing, decoding, hashing and encoding its 63 points | 37 | Rows |
-| The survey for sites | 20 | 1.5 |
+| The survey for sites | 19 | 1.5 |
 | Reading, asking its age, and answering | 12 | 9 |
-| **The rest** | **49** | 4 |
+| **The rest** | **50** | 4 |
 | Besides: finding it in the sweep, and asking at the flush whether its sender still waits | 7 | 1 |
 
 In the rest no line took over 1.6 µs. A request is touched three times, by the sweep, the flush and the ack, tens of milliseconds apart and on different cores. Each time it follows pointers through cold memory, and a lookup among 30,000 tenants is four misses in a row.
@@ -35,7 +35,17 @@ One node with one copy shows the same, with 30,000 tenants and the same rate of 
 
 Four builds ran side by side on twelve cores of a crowded machine, for 20 s. One process can be 15% slower than its neighbour in everything. So beside the µs of a swept request stands its ratio to those for points and the survey, which no step touched.
 
-STEPS
+| Build, each with those above | µs, in each run that had it | Ratio | The flush, µs | The leader, µs | Median write, ms |
+|---|---|---|---|---|---|
+| Before (c8a3432e) | 151, 191 | 2.63, 2.69 | 3.0, 3.0 | 13, 17 | 124, 132 |
+| A request's contexts and timeout in one piece (c4e3b9f3) | 220 | 2.56 | 2.3 | 19 | 133 |
+| A trip fetches its memory ahead (a2871498) | 142 | 2.39 | 1.6 | 15 | 124 |
+| Cheaper maps, and no goroutine for each entry at the leader (2ee0ce1c) | 143 | 2.48 | 1.6 | 14 | 123 |
+| Sweeps of one trip (f65b034e) | 138, 164 | 2.52, 2.47 | 1.5, 1.6 | 14, 18 | 110, 122 |
+| Limits and flows found through the tenant, and one pool of decompressors (e297205e) | 170 | 2.39 | 2.1 | 16 | 190 |
+
+**Together they take about a tenth off a swept request, and halve the flush.** Fetching ahead is the clearest step. The others are each within the noise, and the leader's showed no gain. The shorter sweeps took 10 ms off the median write.
+The pool of decompressors is for `--irregular`, where lost buffers were 6% of all bytes allocated. It was not measured there again.
 
 ## What lost
 
@@ -53,4 +63,15 @@ The remainder is a hundred small steps in twenty packages, each with a lock or a
 
 One node with one copy took 75,000 points a second with TLS and tokens. Small requests are a host's scrape, and large ones a relay's (`--relayed 1`). All twelve of a size ran side by side, three times. The figures are cores, and the new build has other work too, such as narrow tenants.
 
-FORMATS
+| | Small, 9bd76629 | Small, now | Large, 9bd76629 | Large, now |
+|---|---|---|---|---|
+| Remote write 1 | 0.32, 0.35, 0.33 | 0.22, 0.23, 0.23 | 0.20, 0.16, 0.19 | 0.17, 0.16, 0.17 |
+| Remote write 2 | 0.34, 0.39, 0.38 | 0.23, 0.26, 0.27 | 0.29, 0.24, 0.25 | 0.24, 0.22, 0.23 |
+| OTLP with gzip | 0.41, 0.46, 0.46 | 0.29, 0.33, 0.33 | 0.29, 0.24, 0.26 | 0.22, 0.20, 0.23 |
+| Line protocol | 0.42, 0.47, 0.45 | 0.31, 0.37, 0.33 | 0.31, 0.27, 0.30 | 0.26, 0.22, 0.23 |
+| Datadog | 0.46, 0.47 | 0.32, 0.38, 0.37 | 0.32, 0.37 | 0.30, 0.24, 0.27 |
+| OTLP over gRPC | 0.92, 1.01, 0.98 | 0.57, 0.64, 0.62 | 0.35, 0.30, 0.33 | 0.25, 0.21, 0.23 |
+
+None got slower. Datadog's first old run did not start, since that release lacks a setting that the benchmark makes. The later ones left it out.
+Small requests over gRPC gained most, from [a server of our own](a-server-for-grpc.md), and are still the dearest.
+OTLP and remote write 2 also looked up each metric's description in each request. One lookup now finds an agent's whole list. That was 15 µs in one profile of gRPC, and was not measured by itself.
