@@ -22,6 +22,8 @@ const (
 	usualTrips = 2
 	// backgroundFactor stretches the waits of a background job.
 	backgroundFactor = 10
+	// backgroundLateAfter is the least time after which its call is late. On a busy node it waits behind all else, and another node lacks its kept windows.
+	backgroundLateAfter = 2 * time.Second
 )
 
 // Why says why a call was made.
@@ -74,6 +76,7 @@ func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Durati
 		slack := usualTrips * r.cfg.Usual()
 		elapsed, silence = elapsed-slack, silence-slack
 	}
+	mayBeLate := !r.job.Background || elapsed > backgroundLateAfter
 	if r.job.Background {
 		elapsed = elapsed / backgroundFactor
 		silence = silence / backgroundFactor
@@ -84,7 +87,7 @@ func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Durati
 	switch {
 	case silence > stalledAfter+max(expected/8, worked/2) && (r.job.Unprobed || !f.mostlyOut()):
 		return Stalled, &r.stalls, 1
-	case f.mostlyOut():
+	case f.mostlyOut() || !mayBeLate:
 	case elapsed > lateAfter+2*expected:
 		return Late, &r.delays, 1 + weight(expected)
 	}

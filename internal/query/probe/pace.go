@@ -15,6 +15,8 @@ const (
 	silentAfter, silentFactor = 10 * time.Millisecond, 4
 	// heardWithin is how lately a node must have answered for a read to count on it without asking.
 	heardWithin = time.Second
+	// stuckFor is several times as long as it takes to find out again.
+	stuckFor = 10 * time.Second
 	// lightWeight is that of a slow machine to which rules no longer keep.
 	lightWeight = 0.75
 )
@@ -51,7 +53,7 @@ func (p *Prober) Stuck(node rpc.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own := p.paces[node]
-	own.stuckUntil = p.cfg.Clock.Mono() + suspectFor
+	own.stuckUntil = p.cfg.Clock.Mono() + stuckFor
 	p.paces[node] = own
 }
 
