@@ -9,6 +9,7 @@
 - [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md)
 - [What does a rule do when a late half catches up?](a-late-half.md)
 - [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md)
+- [What does a rule cost once its tenant has one partition?](a-rule-on-its-own-node.md)
 - [A server of our own for gRPC's port](a-server-for-grpc.md)
 - [How do all series of a target get the same half?](a-targets-half.md)
 - [Why were dashboards slow while a zone was dark?](a-zone-at-full-load.md)
