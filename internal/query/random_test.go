@@ -108,9 +108,13 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, qu
 }
 
 func compareOn(t *testing.T, cluster *querytest.Cluster, d dice, queries int, next func(dice) question) map[query.Path]int {
+	return compareFleet(t, cluster, d.fleet(), d, queries, next)
+}
+
+func compareFleet(t *testing.T, cluster *querytest.Cluster, fleet []model.Series, d dice, queries int, next func(dice) question) map[query.Path]int {
 	reference := teststorage.New(t)
 	appender := reference.Appender(t.Context())
-	for _, s := range d.fleet() {
+	for _, s := range fleet {
 		ls := s.Labels.Prometheus()
 		for _, p := range s.Points {
 			_, err := appender.Append(0, ls, p.T, p.V)

@@ -178,3 +178,39 @@ func TestSelectionsAreKeptWithinTheBudgetUntilTheyAreIdle(t *testing.T) {
 	require.False(t, isKeptAfter(time.Minute, "seldom"))
 	require.True(t, isKeptAfter(time.Second, "often"))
 }
+
+func TestAReadFromAFirstInstantHasEveryPointThatAnInstantCanSee(t *testing.T) {
+	rng, s := rand.New(rand.NewPCG(1, 11)), New(Config{})
+	sh, left := openShard(t, s, 0, vfstest.NewMemory(), nil), 0
+	for round := range int64(60) {
+		now := start + round*10_000
+		for host := range 20 {
+			at := now - rng.Int64N(2)*rng.Int64N(2)*rng.Int64N(now-start+1)
+			sh.Append("red", Origin{At: now}, []model.Series{point("red", at, float64(round), "host", fmt.Sprint(host))})
+		}
+		if rng.IntN(8) == 0 {
+			_, _, err := sh.Capture()()
+			require.NoError(t, err)
+		}
+		sel := everything("red")
+		whole, err := s.Select(t.Context(), sel)
+		require.NoError(t, err)
+		sel.FirstInstant = now - rng.Int64N(100_000)
+		part, err := s.Select(t.Context(), sel)
+		require.NoError(t, err)
+		for i := range whole.Len() {
+			var want, got Samples
+			require.NoError(t, whole.Read(t.Context(), i, &want))
+			require.NoError(t, part.Read(t.Context(), i, &got))
+			later, _ := slices.BinarySearch(want.T, sel.FirstInstant+1)
+			needed := len(want.T) - max(0, later-1)
+			require.GreaterOrEqual(t, len(got.T), needed)
+			require.Equal(t, want.T[len(want.T)-needed:], got.T[len(got.T)-needed:])
+			require.Equal(t, want.V[len(want.V)-needed:], got.V[len(got.V)-needed:])
+			left += len(want.T) - len(got.T)
+		}
+		whole.Close()
+		part.Close()
+	}
+	require.Positive(t, left)
+}

@@ -214,7 +214,7 @@ func (w *Worker) join(ctx context.Context, i int, l model.Labels, row []float64)
 		if j.Kind == OneToMany {
 			left, right = right, left
 		}
-		if err := j.Op.Pair(ctx, s.row, left, right); err != nil {
+		if err := j.Op.Pair(w.nowAndThen(ctx, len(row)), s.row, left, right); err != nil {
 			return err
 		}
 		w.effort += len(row)

@@ -11,12 +11,23 @@ import (
 
 // NeededLabels names the labels of a series on which the result depends. It is nil if that may be any.
 func (p *Pipeline) NeededLabels() []string {
-	looksAtLabels := func(s Stage) bool { return s.Subquery == nil && s.Op.Func == "" }
 	a := &p.Aggregation
-	if !a.Reduces() || a.Without || slices.Contains(a.Labels, model.HalfLabel) || slices.ContainsFunc(p.Stages, looksAtLabels) {
+	if !a.Reduces() || a.Without {
 		return nil
 	}
-	return slices.Concat([]string{model.MetricName, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel}, a.Labels)
+	needed := slices.Concat([]string{model.MetricName, prommodel.MetricTypeLabel, prommodel.MetricUnitLabel}, a.Labels)
+	for _, s := range p.Stages {
+		// The others must find out whether two series have become alike in all their labels.
+		if j := s.Join; j != nil && !j.On.Without && (j.filters() || j.Kind == OneToOne) {
+			needed = append(needed, j.On.Labels...)
+		} else if s.Regroups() {
+			return nil
+		}
+	}
+	if slices.Contains(needed, model.HalfLabel) {
+		return nil
+	}
+	return needed
 }
 
 // Series of one *class* have the same NeededLabels, so their rows go to the same group, and only the first's labels need

@@ -38,7 +38,10 @@ func (w *Worker) AddPoints(ctx context.Context, p Points, labels func() model.La
 		return w.effort, err
 	}
 	var l model.Labels
-	if w.class = p.Class; w.knownPlace() == nil {
+	if w.run.indexes == nil {
+		w.class = p.Class // A join needs the labels of each series.
+	}
+	if w.knownPlace() == nil {
 		l = labels()
 	}
 	if !w.run.Window.KeepsName() {

@@ -82,6 +82,8 @@ type Worker struct {
 	// maskAt is the stage before which the run's Mask applies.
 	maskAt int
 	effort int
+	// unlooked is the work of ops since the last that was given the real context.
+	unlooked int
 	// unreserved is the bytes of the result of which the run's Memory has yet to be told.
 	unreserved int
 
@@ -191,7 +193,7 @@ func (w *Worker) runStages(ctx context.Context, i int, l model.Labels, row []flo
 		case stage.Relabel != nil:
 			l, err = w.relabel(ctx, i, l, row)
 		default:
-			err = stage.Op.Apply(ctx, w.stages[i].grid, row)
+			err = stage.Op.Apply(w.nowAndThen(ctx, len(row)), w.stages[i].grid, row)
 			w.effort += len(row)
 		}
 		if err != nil {
@@ -201,6 +203,17 @@ func (w *Worker) runStages(ctx context.Context, i int, l model.Labels, row []flo
 			l = w.dropName(l)
 		}
 	}
+}
+
+// nowAndThen returns the context for an op on so many steps. Looking at the real one reads the clock, which takes longer
+// than an op on a few steps, so short rows take turns at that.
+func (w *Worker) nowAndThen(ctx context.Context, steps int) context.Context {
+	const stepsPerLook, stepsPerRow = 128, 16
+	if w.unlooked += stepsPerRow + steps; w.unlooked < stepsPerLook {
+		return context.Background()
+	}
+	w.unlooked = 0
+	return ctx
 }
 
 // subquery treats a row's values as points, and returns the window's row. It overwrites its argument.
