@@ -11,3 +11,6 @@ func (e *Engine) CacheEverything() { e.worthCaching = func(int64, int64) bool { 
 
 // KeepEveryScan makes even the smallest scans stand. It must come before any query.
 func (e *Engine) KeepEveryScan() { e.worthStanding = func(int64, int64) bool { return true } }
+
+// KeepNoScan lets no scan stand.
+func (e *Engine) KeepNoScan() { e.worthStanding = func(int64, int64) bool { return false } }

@@ -170,3 +170,51 @@ func TestNoStepOfAPairStands(t *testing.T) {
 		require.True(t, next())
 	})
 }
+
+// BenchmarkRefresh has a load balancer give an hour's panel of 2,000 series to any of 24 nodes, every 30 s. Use -benchtime 60x.
+func BenchmarkRefresh(b *testing.B) {
+	const interval = 15_000
+	for _, keepers := range []string{"coordinators", "replicas-too"} {
+		b.Run(keepers, func(b *testing.B) {
+			c, r := querytest.New(b, querytest.Config{Nodes: 24, Partitions: 8}), rand.New(rand.NewPCG(1, 1))
+			c.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 1 })
+			for _, n := range c.Nodes {
+				if n.SyncCatalog(); keepers == "coordinators" {
+					n.KeepNoScan()
+				}
+			}
+			now := time.Now().Add(-time.Minute).Truncate(interval * time.Millisecond).UnixMilli()
+			scrape := func(from int64) {
+				c.Advance(now)
+				fleet := make([]model.Series, 2000)
+				for i := range fleet {
+					fleet[i].Labels = model.FromStrings(model.MetricName, "requests_total", "host", fmt.Sprint(i), "region", fmt.Sprint(i%6))
+					for at := from; at < now; at += interval {
+						fleet[i].Points = append(fleet[i].Points, model.Point{T: at + int64(i), V: float64(at/1000 + r.Int64N(9))})
+					}
+				}
+				c.Write("t", fleet...)
+			}
+			scrape(now - hour)
+			var points, busy int64
+			for n := 0; b.Loop(); n++ {
+				b.StopTimer()
+				if n%10 == 0 {
+					c.Snapshot()
+				}
+				now += 2 * interval
+				scrape(now - 2*interval)
+				b.StartTimer()
+				a, err := c.Nodes[r.IntN(len(c.Nodes))].Range(b.Context(), "t", "sum by (region) (rate(requests_total[5m]))",
+					time.UnixMilli(now-hour), time.UnixMilli(now), interval*time.Millisecond, query.Options{})
+				require.NoError(b, err)
+				points += a.Stats.Points
+				for _, call := range a.Stats.Calls {
+					busy += call.Work.Busy.Microseconds()
+				}
+			}
+			b.ReportMetric(float64(points)/float64(b.N), "points/op")
+			b.ReportMetric(float64(busy)/float64(b.N), "busy-µs/op")
+		})
+	}
+}
