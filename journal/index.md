@@ -197,6 +197,7 @@
 - [A leader on a bad link](slow-links.md)
 - [A snapshot that holds up nobody](snapshots-without-a-stall.md)
 - [What does a flood get, and what do dashboards keep?](spare-capacity.md)
+- [How is a large panel refreshed cheaply through any node?](standing-panels.md)
 - [Running the tests again and again](steady-tests.md)
 - [Stopping a node so that nobody notices](stopping.md)
 - [What is the `increase` of a subquery of deltas?](subqueries-of-deltas.md)
