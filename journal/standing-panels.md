@@ -26,11 +26,20 @@ They have a 64th of the memory, apart from the coordinator's 64th, so that neith
 
 ## What it gains
 
-RESULTS
+`BenchmarkRefresh` has 24 nodes in one process, and gives an hour's sum of 2,000 rates to any of them, every 30 s for half an hour. These are three alternating runs on two cores of a busy machine.
+
+| For each refresh | Coordinators keep answers | Replicas keep steps too |
+|---|---|---|
+| Points read | 263,000 | 83,000 to 85,000 |
+| The replicas' time on cores, ms | 9.2, 9.3, 10.6 | 6.6, 6.8, 6.1 |
+| The whole query, ms | 8.4, 8.7, 10.0 | 7.5, 6.9, 6.9 |
+
+**So it reads a third of the points, and saves only a third of the time.** Most of what is left is the cost of visiting a series at all. In `BenchmarkLiveNode` an hour takes 6.0 µs a series, and its newest seven steps 1.9. It has not been measured at full size.
 
 ## What failed
 
-**Pairs.** A tenant on one partition has all of a pair's witnesses there, so we let its pairs stand too. The oracle failed on its first seed: a later point changed an earlier step. That is [W500](bugs/w500-a-slow-series-of-the-second-half.md), which the coordinator's cache has as well. Pairs do not stand.
+**Pairs, at first.** A tenant on one partition has all of a pair's witnesses there, so its pairs can stand too. Their oracle failed on its first seed, because a later point changed an earlier step.
+That was [W500](bugs/w500-a-slow-series-of-the-second-half.md), which the coordinator's cache had as well. Pairs of wider tenants do not stand, since a late witness in another partition would go unnoticed.
 
 ## What is left
 

@@ -157,8 +157,8 @@ func TestAMetricThatOnlyKeptStepsHaveIsStillNoted(t *testing.T) {
 	})
 }
 
-// A point of the other half stands in for a missed scrape only as long as the points after it stay as they are.
-func TestNoStepOfAPairStands(t *testing.T) {
+// Which half is read may depend on the points of another partition.
+func TestNoStepOfAPairStandsInATenantOfSeveralPartitions(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		fleet := steadyFleet()
 		for i := range fleet {
@@ -169,6 +169,60 @@ func TestNoStepOfAPairStands(t *testing.T) {
 		_, next = warmStandingDashboard(t, "sum(count_over_time(up[1m]))", steadyFleet())
 		require.True(t, next())
 	})
+}
+
+// pairedFleet has two servers scrape some targets, of which one stamps its own points and one changes a label. Each server misses some scrapes,
+// and is away for a while.
+func (d dice) pairedFleet() (all []model.Series) {
+	const interval = 15_000
+	for _, half := range []string{"a", "b"} {
+		offset, away := int64(half[0]-'a')*d.Int64N(interval), epoch+d.Int64N(40*minute)
+		for host := range int64(4) {
+			add := func(metric, version string, at int64, v float64) {
+				l := model.FromStrings(model.MetricName, metric, "instance", fmt.Sprint(host), "job", "j", "version", version, model.HalfLabel, half)
+				i := slices.IndexFunc(all, func(s model.Series) bool { return s.Labels.Compare(l) == 0 })
+				if i < 0 {
+					i, all = len(all), append(all, model.Series{Labels: l})
+				}
+				all[i].Points = append(all[i].Points, model.Point{T: at, V: v})
+			}
+			for n := range int64(hour / interval) {
+				at, version := epoch+n*interval+offset+host*700, fmt.Sprint(host/3*n/70)
+				if d.IntN(25) == 0 || (at >= away && at < away+4*minute) {
+					continue
+				}
+				if add("up", "", at, 1); host == 0 {
+					at = epoch + n*interval - n*n*7919%9000
+				}
+				add("requests_total", version, at, float64(at-epoch)/7)
+			}
+		}
+	}
+	return all
+}
+
+func TestStandingScansOfPairsGiveTheBitsOfAFullRead(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		bubble.Test(t, func(t *testing.T) {
+			dice, d := dice{rand.New(rand.NewPCG(seed, 8))}, newStandingDashboard(t, 3)
+			d.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays, s.Partitions = 36_000, 1 })
+			fleet, savings := dice.pairedFleet(), 0
+			for d.now < epoch+50*minute {
+				d.pass(dice.Int64N(90_000), fleet)
+				at := d.now - dice.Int64N(minute<<dice.IntN(4))
+				if dice.IntN(10) == 0 {
+					d.Write("t", model.Series{Labels: fleet[dice.IntN(len(fleet))].Labels, Points: []model.Point{{T: at, V: float64(at-epoch) / 7}}})
+				}
+				for _, expr := range []string{"sum(rate(requests_total[2m]))", "count by (version) (requests_total)", "sum(count_over_time(requests_total[5m]))", "min(up)"} {
+					if d.view(d.Nodes[0], expr, 20*time.Minute, 0) {
+						savings++
+					}
+				}
+			}
+			require.Greater(t, savings, 100)
+		})
+	}
 }
 
 // BenchmarkRefresh has a load balancer give an hour's panel of 2,000 series to any of 24 nodes, every 30 s. Use -benchtime 60x.

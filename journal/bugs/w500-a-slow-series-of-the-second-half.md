@@ -1,24 +1,37 @@
-# W500: the first point of a slow series in the second half is hidden until the next
+# W500: a slow series of one half is hidden until its next point
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+**This bug is fixed.** It gave wrong answers, and could lose a page.
 
-**This bug is open.**
+## How it showed
 
-## Known issue
+One server of an HA pair sent a series with the `job` and `instance` of a target of both, but less often, as a recording rule may. If that was the less preferred server, or one that had stopped scraping the target, a query that saw just one of its points did not show it.
+A graph that reached the next point showed both, unless it was refreshed from the cache. It was found by comparing [standing panels](../standing-panels.md) of pairs with full reads.
 
-If only the less preferred server of an HA pair sends a series, at intervals of over 135 s and with the `job` and `instance` of a target of both, a query that sees just one of its points does not show that point. A graph that reaches the next point shows both, unless it is refreshed from the cache.
+## The causes
 
-## The cause
+A series that begins in the half that does not [speak for its target](../one-half-speaks-for-a-target.md) waits until the other has scraped.
 
-It was found by comparing [standing panels](../standing-panels.md) of pairs with full reads. A series that begins in the half that does not [speak for its target](../one-half-speaks-for-a-target.md) is shown from its first point after the other half has scraped.
-`Pair.Changes` spares a slow series that wait, but tells a slow one by all the gaps that the query has read, also those after the step. With one point there is no gap.
+1. It was then shown from its next point, which for a slow series is minutes away.
+2. A slow series was spared the wait. But it was told by all the gaps that the query had read, also those after the step, and one point has no gap.
+3. A point after its half's last `up` was taken for a scrape whose `up` was on its way, however long after. Once that half scraped again, it was not.
 
-So a step depends on later points, which breaks what the results cache rests on. For that reason replicas keep no steps of pairs.
+So a step depended on later points, which breaks what the results cache rests on.
 
-Following every series makes the steps agree, but hides the point in graphs too. The hidden point should be shown from the moment at which the wait ends, as an owed one is.
+## The fix
+
+A point that has waited is shown from the scrape at which the wait ends. A slow series waits like any other. A point is taken for a scrape only within an interval and a half of the last.
+
+Our first version let such a point last five minutes from when it was shown. The oracle failed: a step after its own five minutes does not select the series. The third cause showed in one of 60 seeds after that, and then all 60 passed.
+
+## What is left
+
+Every point of a series with gaps of over five minutes is a beginning, and witnesses are searched for each quarter of an hour. A month's graph would take 2,880 searches for each target. So a read of more than 48 points of a slow series still does not wait,
+and shows each point at its own time. [The guarantees](../../docs/guarantees.md) say so.
+
+By reasoning, a series that begins in a half's last scrape before an outage, whose `up` is lost, can still be shown only once that half returns.
 
 ## The tests
 
-`TestALaterPointOfAPairsSlowSeriesChangesNoEarlierStep` in `internal/query` is marked as expected to fail.
+`TestASlowSeriesOfEitherHalfIsShownWithinTwoScrapesAndStaysSo`, `TestALaterScrapeOfAHalfChangesNoEarlierStep` and `TestStandingScansOfPairsGiveTheBitsOfAFullRead` in `internal/query`.

@@ -144,7 +144,7 @@ func (x *execution) runPartition(ctx context.Context, key resultcache.Key, t *Ta
 			return result, false, err
 		}
 		// A metric that only kept steps have may belong to those that are no longer asked for.
-		if !x.pairs && len(result.Metrics.Union(old.metrics)) == len(result.Metrics) && !result.Metrics.IsFull() {
+		if x.mayStand() && len(result.Metrics.Union(old.metrics)) == len(result.Metrics) && !result.Metrics.IsFull() {
 			x.cfg.Stood()
 			return result, true, x.extend(ctx, key, t, old, fresh, newest.Pipeline.Grid, &result)
 		}
@@ -152,7 +152,7 @@ func (x *execution) runPartition(ctx context.Context, key resultcache.Key, t *Ta
 	}
 	before := x.points.Load()
 	result, err := x.runDecoded(ctx, t)
-	if err != nil || x.pairs || fresh.time <= 0 || !x.cfg.WorthStanding(x.points.Load()-before, valuesIn(result.Entries)) {
+	if err != nil || !x.mayStand() || fresh.time <= 0 || !x.cfg.WorthStanding(x.points.Load()-before, valuesIn(result.Entries)) {
 		return result, false, err
 	}
 	// A few steps beyond those that are kept, or far before them, are of less use to the next viewer.
@@ -160,6 +160,15 @@ func (x *execution) runPartition(ctx context.Context, key resultcache.Key, t *Ta
 		x.keep(key, fresh, result.Metrics, result.Entries)
 	}
 	return result, true, nil
+}
+
+// mayStand reports whether what has been read follows from the points of one partition, and needs no warning. A pair
+// follows its target's other series, which may be in any of the tenant's partitions.
+func (x *execution) mayStand() bool {
+	if !x.pairs {
+		return true
+	}
+	return len(x.layout.Partitions()) == 1 && !x.disputed.Load() && !x.unwitnessed.TooMany && len(x.unwitnessed.Partitions) == 0
 }
 
 func (x *execution) runDecoded(ctx context.Context, t *Task) (pipeline.Result, error) {

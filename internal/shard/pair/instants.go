@@ -107,7 +107,7 @@ func (p *Pair) endBefore(t int64, end pendingEnd, into *chunk.Points) pendingEnd
 			copyPoint(into, &p.halves[end.owed.half].stored, int(end.owed.at))
 			into.T[into.Len()-1] = end.at
 		}
-		end = pendingEnd{at: end.owedUntil, isTrue: true}
+		end = pendingEnd{at: end.owedUntil, isTrue: end.isTrue}
 	}
 	if end.at >= t {
 		return end
@@ -136,8 +136,14 @@ func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool
 	if at.t < steadyUntil && outcome != ended {
 		return at == leader, noEnd()
 	}
-	if outcome == live {
-		return !p.repeatsPreferred(at, newest) && !p.isPremature(at, newest), noEnd()
+	switch {
+	case outcome != live:
+	case p.repeatsPreferred(at, newest) || p.hasJustEnded(at, newest):
+		return false, noEnd()
+	case p.isUnsettled(at):
+		return false, p.pendingBeginning(at)
+	default:
+		return true, noEnd()
 	}
 	overdueAt, isExcused := p.excuse(at, outcome, newest)
 	if outcome == failed {

@@ -18,6 +18,7 @@ import (
 //   - What the speaking half reports takes effect at once. Its stale marker ends the series.
 //   - What another half reports waits for the speaking half. If that stays silent about the series, the change takes
 //     effect when it has *settled*: at the reporter's first scrape that speaks, or by which the speaker has had its turn.
+//     If the series has no point in that scrape, as a slower one than its target has not, its first is shown from then.
 //   - A series that ends while it waits for a speaker that never has its turn is *owed*. See owed.go.
 //   - Every successful scrape of a slow target speaks. A point that its target has stamped goes by the scrape that brought it.
 //
@@ -28,6 +29,10 @@ const slowestFollowed = History * 9 / 20
 
 // sureHistory is how far before its range a step can tell that a series begins. The first point that it reads may not be one's first.
 const sureHistory = History - slowestFollowed
+
+// mostSlowPoints bounds the work for a series whose every point may be a beginning. A graph of more does not follow its
+// target, and so may show a point up to two scrapes sooner than an instant query does.
+const mostSlowPoints = 48
 
 // A Sighting is a stored point of one of a target's series.
 type Sighting struct {
@@ -87,11 +92,12 @@ func (p *Pair) before(at place) place {
 func (p *Pair) Changes(minT int64) (times []int64) {
 	s := p.survey()
 	from, isSlow := Before(minT, sureHistory), s.shortest > slowestFollowed && s.shortest != unknown
-	if p.report != NoReport || (s.isAllLive && (isSlow || (s.longest <= History && !p.beginsFrom(from)))) {
+	leavesOutBeginnings := isSlow && p.Count(minT) > mostSlowPoints
+	if p.report != NoReport || (s.isAllLive && (leavesOutBeginnings || (s.longest <= History && !p.beginsFrom(from)))) {
 		return nil
 	}
 	for _, seen := range p.changesBetween(from, math.MaxInt64) {
-		if seen.Ends || !isSlow {
+		if seen.Ends || !leavesOutBeginnings {
 			times = append(times, seen.T)
 		}
 	}
@@ -132,20 +138,22 @@ func (p *Pair) SetScrapes(s Scrapes) { p.target = s }
 func (t *Scrapes) Len() int { return t.scrapes.Count(math.MinInt64) }
 
 // Lacks returns those of a series' live points between two times that are of no known scrape. If the target's UpMetric is
-// among the witnesses, a point before the last that it knows of has been stamped by the target, and is left out.
+// among the witnesses, a point before the last that it knows of has been stamped by the target, and is left out. So is one
+// that is too late for the next scrape, since it would be once the half had scraped again.
 func (t *Scrapes) Lacks(p *Pair, minT, maxT int64, hasUp bool) (more []Sighting) {
 	for rank := range p.halves {
 		h := &p.halves[rank]
 		var known []int64
+		var intervals []float64
 		if theirs, ok := t.rankOf(h.sender); ok {
-			known = t.scrapes.halves[theirs].stored.T
+			known, intervals = t.scrapes.halves[theirs].stored.T, t.scrapes.halves[theirs].stored.V
 		}
-		times, from := h.stored.T, minT
+		times, from, to := h.stored.T, minT, maxT
 		if last := countUntil(known, maxT) - 1; hasUp && last >= 0 {
-			from = max(from, known[last])
+			from, to = max(from, known[last]), min(to, known[last]+int64(intervals[last])*3/2)
 		}
 		next := countBefore(known, from)
-		for i, until := countBefore(times, from), countUntil(times, maxT); i < until; i++ {
+		for i, until := countBefore(times, from), countUntil(times, to); i < until; i++ {
 			for next < len(known) && known[next] < times[i] {
 				next++
 			}
@@ -346,8 +354,8 @@ func (p *Pair) carrierOf(at place) (_ scrape, ok bool) {
 	return scrape{place{stored.T[i], int32(rank), int32(i)}, int64(stored.V[i])}, true
 }
 
-// isPremature reports whether a live point would show a series that the speaking half has yet to begin, or has just ended.
-func (p *Pair) isPremature(at place, newest []place) bool {
+// hasJustEnded reports whether a live point would show a series that the speaking half has just ended.
+func (p *Pair) hasJustEnded(at place, newest []place) bool {
 	s, ok := p.carrierOf(at)
 	if !ok {
 		return false
@@ -359,13 +367,30 @@ func (p *Pair) isPremature(at place, newest []place) bool {
 			}
 		}
 	}
-	return p.isUnsettled(at)
+	return false
 }
 
 // isUnsettled reports whether a live point is one of a series whose beginning is waiting for the speaking half, or for an owed series.
 func (p *Pair) isUnsettled(at place) bool {
 	s, ok := p.carrierOf(at)
-	for first := at; ok; first = p.before(first) {
+	return ok && p.isUnsettledAt(at, s)
+}
+
+// pendingBeginning shows a point that isUnsettled from the scrape of its half at which it no longer is, unless another comes first.
+// It lasts no longer for that, since a later step would not select the series.
+func (p *Pair) pendingBeginning(at place) pendingEnd {
+	s, _ := p.carrierOf(at)
+	scrapes := &p.target.scrapes.halves[s.half].stored
+	for s.at++; int(s.at) < scrapes.Len() && scrapes.T[s.at] <= at.t+sureHistory; s.at++ {
+		if s.t, s.interval = scrapes.T[s.at], int64(scrapes.V[s.at]); !p.isUnsettledAt(at, s) {
+			return pendingEnd{at: s.t, isOwed: true, owed: at, owedUntil: at.t + History}
+		}
+	}
+	return noEnd()
+}
+
+func (p *Pair) isUnsettledAt(at place, s scrape) bool {
+	for first := at; ; first = p.before(first) {
 		reported, isKnown := p.carrierOf(first)
 		reportedAt := first.t
 		if isKnown {
@@ -373,11 +398,10 @@ func (p *Pair) isUnsettled(at place) bool {
 		}
 		isHeld, hasSettled := heldUntil(p.holds, reportedAt) > s.t, p.target.hasSettled(s, reportedAt)
 		if hasSettled && !isHeld {
-			break
+			return false
 		}
 		if p.begins(first) {
 			return isKnown && (isHeld || p.target.waits(reported))
 		}
 	}
-	return false
 }
