@@ -155,6 +155,7 @@
 - [Queues in front of Tidemark](queues-in-front.md)
 - [A wide benchmark of reads](read-benchmark.md)
 - [How does the loss of one node cost its bystanders nothing?](reading-ahead.md)
+- [Which kinds of query still lose to the peer?](reads-by-kind.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)

@@ -1037,7 +1037,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V953: a sum doubles for one flush as an Agent begins to add other tags](v953-a-request-before-the-agents-sign.md)
 - [V1200: a rule's long window stopped following a series whose points come late](v1200-kept-window-of-a-delayed-series.md)
 - [V1201: a small panel could miss a host's new tags](v1201-small-panel-missed-new-tags.md)
-- [W500: the first point of a slow series in the second half is hidden until the next **(open)**](w500-a-slow-series-of-the-second-half.md)
+- [W500: a slow series of one half is hidden until its next point](w500-a-slow-series-of-the-second-half.md)
 - [W600: a flush that overtakes the announcement of its tags doubles a sum **(open)**](w600-a-flush-before-its-announcement.md)
 - [W601: without `up`, a pair can still show a series beside its successor **(open)**](w601-a-pair-without-up-can-still-overlap.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
