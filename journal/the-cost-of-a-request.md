@@ -33,18 +33,19 @@ One node with one copy shows the same, with 30,000 tenants and the same rate of 
 
 ## What each step gained
 
-Four builds ran side by side on twelve cores of a crowded machine, for 20 s. One process can be 15% slower than its neighbour in everything. So beside the µs of a swept request stands its ratio to those for points and the survey, which no step touched.
+Four builds ran side by side on twelve cores of a crowded machine, for 20 s, three times. One process can be 15% slower than its neighbour in everything. So beside the µs of a swept request stands its ratio to those for points and the survey, which no step touched.
 
 | Build, each with those above | µs, in each run that had it | Ratio | The flush, µs | The leader, µs | Median write, ms |
 |---|---|---|---|---|---|
-| Before (c8a3432e) | 151, 191 | 2.63, 2.69 | 3.0, 3.0 | 13, 17 | 124, 132 |
-| A request's contexts and timeout in one piece (c4e3b9f3) | 220 | 2.56 | 2.3 | 19 | 133 |
-| A trip fetches its memory ahead (a2871498) | 142 | 2.39 | 1.6 | 15 | 124 |
+| Before (c8a3432e) | 151, 191, 128 | 2.63, 2.69, 2.25 | 3.0, 3.0, 1.8 | 13, 17, 12 | 124, 132, 112 |
+| A request's contexts and timeout in one piece (c4e3b9f3) | 220, 126 | 2.56, 2.21 | 2.3, 2.4 | 19, 11 | 133, 110 |
+| A trip fetches its memory ahead (a2871498) | 142, 123 | 2.39, 2.18 | 1.6, 0.9 | 15, 11 | 124, 111 |
 | Cheaper maps, and no goroutine for each entry at the leader (2ee0ce1c) | 143 | 2.48 | 1.6 | 14 | 123 |
 | Sweeps of one trip (f65b034e) | 138, 164 | 2.52, 2.47 | 1.5, 1.6 | 14, 18 | 110, 122 |
-| Limits and flows found through the tenant, and one pool of decompressors (e297205e) | 170 | 2.39 | 2.1 | 16 | 190 |
+| Limits and flows found through the tenant, and one pool of decompressors (e297205e) | 170, 115 | 2.39, 2.12 | 2.1, 1.1 | 16, 12 | 190, 100 |
 
-**Together they take about a tenth off a swept request, and halve the flush.** Fetching ahead is the clearest step. The others are each within the noise, and the leader's showed no gain. The shorter sweeps took 10 ms off the median write.
+**Together they take 8 to 11% off a swept request, or 4 to 11% by the ratio, and 3 to 4% off the node.** Its cores went from 1.36, 1.66 and 1.10 to 1.30, 1.59 and 1.07. The first run ended at the shorter sweeps, which cost 1 to 4 µs more in finding requests and in Go's scheduler.
+Fetching ahead is the clearest step. The others are each within the noise, and the leader's showed no gain. The shorter sweeps took 10 ms off the median write. We did not trace the one median of 190.
 The pool of decompressors is for `--irregular`, where lost buffers were 6% of all bytes allocated. It was not measured there again.
 
 ## What lost
@@ -56,7 +57,7 @@ Not tried: taking a request's age from the last sweep would spare a system call 
 
 ## What stands in the way
 
-**The floor of one read and one write was missed by far.** The rest is still some 55 µs with TLS and a token. Of that 14 were lookups by name before the last step took three away. Those of the token, the tenant, the usage meter, the listener and the heartbeats remain.
+**The floor of one read and one write was missed by far.** The rest is still 40 to 70 µs, by the run, with TLS and a token. Of that 14 were lookups by name before the last step took three away. Those of the token, the tenant, the usage meter, the listener and the heartbeats remain.
 The remainder is a hundred small steps in twenty packages, each with a lock or a cold line. To lose those, each package would have to take a whole trip in one call.
 
 ## Formats
