@@ -42,6 +42,15 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
 	snapshot.SaveMarks, snapshot.Bucket = nil, ""
 	clear(snapshot.Deleted)
+	snapshot.Link = nil // It has another cluster's token.
+	for id, record := range snapshot.Tenants {
+		if record.Region.Standby || record.Region.PromotedAt != 0 {
+			// A copy lacks points, and so does whatever is restored from it.
+			record.Region.LostAt = max(record.Region.LostAt, record.Region.PromotedAt, c.Copied(id).AsOf)
+		}
+		record.Region = tenant.Region{LostAt: record.Region.LostAt}
+		snapshot.Tenants[id] = record
+	}
 	return snapshot
 }
 

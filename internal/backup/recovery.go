@@ -37,7 +37,7 @@ func (r *restore) restoreMark(ctx context.Context, t *tenant.Tenant) error {
 	at := t.Settings.RestoredLossAt * 1000
 	// A cluster remembers its own losses.
 	if !r.isSameCluster() {
-		r.note(func() { at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), r.unsealedUntil) })
+		r.note(func() { at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), t.Region.LostAt, r.unsealedUntil) })
 	}
 	accepted := r.acceptedUntil(t.Settings.LossAcceptedUntil)
 	if isAccepted := at/1000 <= accepted && at != r.unsealedUntil; isAccepted || at == 0 {

@@ -117,7 +117,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		var samples shard.Samples
 		var damage error
 		erase := eraser(ctx, r.deletions, t.ID)
-		for from, i := range storedSeries(set) {
+		for from, i := range StoredSeries(set) {
 			if err := from.Read(ctx, i, &samples); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
@@ -136,9 +136,9 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 	}
 }
 
-// storedSeries yields each series as a set and a place in that. The halves of a pair are copied apart, since their
+// StoredSeries yields each series as a set and a place in that. The halves of a pair are copied apart, since their
 // merge leaves points out, and is wrong near a resharding if it sees only one partition.
-func storedSeries(set *shard.Set) iter.Seq2[*shard.Set, int] {
+func StoredSeries(set *shard.Set) iter.Seq2[*shard.Set, int] {
 	return func(yield func(*shard.Set, int) bool) {
 		for _, i := range byFirstDay(set) {
 			halves, from, to := set.Halves(i)

@@ -58,7 +58,7 @@ func Commands(readTokens TokenReader) []*cobra.Command {
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
 		nodeCommand, releaseCommand, upgradeCommand, tokenCommand, settingsCommand, queriesCommand, metricsCommand, budgetsCommand,
 		starterCommand, hostsCommand, applyCommand, diffCommand,
-		backupCommand, restoreCommand, importCommand, exportCommand,
+		backupCommand, restoreCommand, importCommand, exportCommand, followCommand, promoteCommand,
 	} {
 		c := &invocation{readTokens: readTokens}
 		cmd := build(c)

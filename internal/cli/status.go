@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
+	"github.com/harborlight/tidemark/internal/regions"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -30,6 +31,7 @@ type status struct {
 	Partitions []adminapi.Partition `json:"partitions,omitempty"`
 	Upgrade    adminapi.Upgrade     `json:"upgrade,omitzero"`
 	Tenant     watermarkapi.Status  `json:"tenant,omitzero"`
+	Standby    *regions.Status      `json:"standby,omitempty"`
 	Problems   []string             `json:"problems"`
 	// Warnings do not change the exit status.
 	Warnings []string `json:"warnings,omitempty"`
@@ -91,6 +93,7 @@ func (c *invocation) status([]string) (err error) {
 		if i := slices.IndexFunc(s.Nodes, func(n adminapi.Node) bool { return n.LacksAlertmanager }); i >= 0 {
 			s.Warnings = append(s.Warnings, s.Nodes[i].URL+" "+noAlertmanager)
 		}
+		c.addStandby(&s)
 		if bucket, err := get[backupapi.BucketCheck](c, "/admin/bucket/check"); err == nil && bucket.Error != "" {
 			s.Problems = append(s.Problems, "the --bucket has not worked since this node started: "+bucket.Error)
 		}
@@ -156,6 +159,7 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 			t.row("", fmt.Sprint("partition ", p.ID), leader, "watermark "+ago(p.Watermark))
 		}
 		t.row()
+		printStandby(t, s.Standby)
 	}
 	if s.Tenant.HeldBy != nil {
 		printWatermark(t, tenant, s.Tenant)

@@ -56,6 +56,9 @@ func (r *request) seen(ctx context.Context) {
 
 // refuseUnread returns the refusal of a request whose body is not worth reading, or nil.
 func (in *Intake) refuseUnread(r *request) *limits.Refusal {
+	if r.tenant.Region.Standby {
+		return limits.Refuse(limits.Unavailable, time.Second, "%v", tenant.StandbyError(r.Tenant))
+	}
 	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
 		return refusal
 	}

@@ -88,7 +88,7 @@ func (s *shedder) restore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.sortWithVariants(model.NewHasher(in.writer.seed, r.tenant.ID), r.tenant.Layout, j.builder.Series, j.hasVariants)
+	j.sortWithVariants(model.NewHasher(r.tenant.Seed(in.writer.seed), r.tenant.ID), r.tenant.Layout, j.builder.Series, j.hasVariants)
 	if j.checksum() != j.kept.series {
 		return limits.Refuse(limits.Unavailable, time.Second, "the request was read differently the second time; send it again")
 	}

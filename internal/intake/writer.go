@@ -59,6 +59,9 @@ type Writer struct {
 // A lack of memory passes, so a series that has headroom may be worth waiting for. If one is among those left out while
 // memory is short, Write returns the refusal beside them.
 func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
+	if t.Region.Standby {
+		return nil, tenant.StandbyError(t.ID)
+	}
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
 	const bytesPerSeries = 256
@@ -186,7 +189,7 @@ const (
 // write sorts series by partition and delivers them. New series need the consent of the limiter, unless that is nil.
 // The error is errStale if the tenant has been resharded, and a *limits.Refusal if a limit or an outage was the cause.
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, sender model.SenderTag, batch []model.Series, limiter seriesLimiter) error {
-	job.sortWithVariants(model.NewHasher(w.seed, t.ID), t.Layout, batch, job.hasVariants)
+	job.sortWithVariants(model.NewHasher(t.Seed(w.seed), t.ID), t.Layout, batch, job.hasVariants)
 	if job.sender = sender; class != forward.Backfill {
 		job.sender = sender.For(job.sorted)
 	}

@@ -106,6 +106,8 @@ type Config struct {
 	Pagers Pagers
 	// Deleting, if set, reports whether a tenant's deletion has begun. Its pages are then left to ResolveAll.
 	Deleting func(tenant string) bool
+	// Standby, if set, reports whether a tenant is a copy of another cluster's. Nothing is sent for it.
+	Standby func(tenant string) bool
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
 	// LongestWait, if set, returns a tenant's setting for the longest wait of its Alertmanagers' routes, or 0.
@@ -221,6 +223,9 @@ func (c *Client) outside(tenant string) []string {
 // Post sends a tenant's alerts to one Alertmanager, and returns nil if it took them all. It makes one
 // attempt. If that fails, later calls go through another node for as long as only that one gets through.
 func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []Alert) (err error) {
+	if c.isStandby(tenant) {
+		return nil
+	}
 	if IsPager(destination) {
 		err = c.postToPager(ctx, tenant, alerts)
 	} else if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
@@ -236,6 +241,8 @@ func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []
 	c.sent.Add(float64(len(alerts)))
 	return nil
 }
+
+func (c *Client) isStandby(tenant string) bool { return c.cfg.Standby != nil && c.cfg.Standby(tenant) }
 
 func (c *Client) postDirectly(ctx context.Context, destination, tenant string, alerts []postable) error {
 	status, err := c.post(ctx, destination, tenant, alerts)

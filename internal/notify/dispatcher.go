@@ -194,7 +194,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		}
 	}
 	for _, tenant := range d.State.Paging() {
-		if deleting := d.Client.cfg.Deleting; deleting != nil && deleting(tenant) {
+		if deleting := d.Client.cfg.Deleting; (deleting != nil && deleting(tenant)) || d.Client.isStandby(tenant) {
 			continue
 		}
 		// The Guard reports a crash, and the next round tries again.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -39,6 +41,9 @@ func (c *Client) pagerOf(tenant string) (destination string, ok bool) {
 	epoch := c.cfg.Pagers.Epoch(tenant)
 	return fmt.Sprint(pagerScheme, epoch), epoch != 0
 }
+
+// PagerID returns the ID under which deliveries to the pager of some epoch are recorded.
+func PagerID(epoch uint64) uint64 { return xxh3.HashString(fmt.Sprint(pagerScheme, epoch)) }
 
 // IsPager reports whether a destination is a tenant's own pager.
 func IsPager(destination string) bool { return strings.HasPrefix(destination, pagerScheme) }

@@ -93,6 +93,8 @@ type Replica struct {
 	saves       saves
 	recoveredAt atomic.Int64
 	epochs      epochs
+	tap         atomic.Pointer[Tap]
+	tapped      []uint64 // tellTap's buffer
 
 	endedSeries int // applyWrite counts here, so as not to allocate
 }

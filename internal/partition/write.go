@@ -116,6 +116,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 			}
 			r.endedSeries, from.Ended = 0, &r.endedSeries
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
+			r.tellTap(p.Tenant, p.Series, p.Serials, unknown)
 			r.watermark.NoteWrite(p.Tenant, from.Via, p.MaxT)
 			r.watermark.NoteEndedSeries(p.Tenant, from.Via, r.endedSeries)
 			if len(unknown)+len(overlapping) > 0 && !p.Empty() {

@@ -80,6 +80,8 @@ type Config struct {
 	SureTime func(context.Context, time.Duration) int64
 	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
 	Ago func(time.Duration) int64
+	// Copies, if set, knows what a standby has.
+	Copies Copies
 	// Selected, if set, is told of each selector of a read that is no background work. It returns a Coverage.Notice.
 	// The matchers' regular expressions may not be compiled, so it must not call Matches.
 	Selected func(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string
@@ -220,6 +222,7 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 		r.lease.Release()
 	}
 	r.coverRecoveries()
+	r.coverUncopied()
 	stats := r.finish()
 	e.metrics.observe(o, r.coverage, stats, err)
 	return r.coverage, stats, err

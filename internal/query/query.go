@@ -124,6 +124,8 @@ type Coverage struct {
 	Recovered []model.Partition
 	// RecoveredAt is the time of the latest of those recoveries.
 	RecoveredAt int64
+	// Uncopied, unless it is empty, is the warning that the tenant may lack points which another cluster has taken.
+	Uncopied string
 	// LatestRecovery is RecoveredAt, but is also set for background work, and once the loss has been accepted.
 	LatestRecovery int64
 	// AwaitsRestore says that background work has read a time of which a restore may still bring points.

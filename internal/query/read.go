@@ -92,6 +92,9 @@ type read struct {
 	// recoveries are those that the nodes have reported, and losses those that the catalog knows of.
 	recoveries []scan.Recovery
 	losses     []loss
+	// These are for a tenant that is or was a standby. See standby.go.
+	uncopied, copyNotice string
+	copiedThrough        int64
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// refines says that the answer may get a later watermark than the tenant's, and hold is what the nodes have said of that.
@@ -228,6 +231,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 			r.noteSelection(&tasks[i])
 		}
 		r.noteLosses(&tasks[i])
+		r.noteUncopied(&tasks[i])
 	}
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), make([][][]byte, len(tasks)), nil

@@ -29,11 +29,17 @@ func (m awaitingRestored) Explain(ctx context.Context, t *tenant.Tenant) (int64,
 	if !lasts {
 		return mark, causes
 	}
-	c := watermark.Cause{Reason: w.Reason, Since: w.Since, Lasted: now - w.Since, Ceiling: w.Since - 1, Detail: w.String()}
+	c := watermark.Cause{Reason: w.Reason, Since: w.Since, Lasted: now - w.Since, Ceiling: w.Trouble.From - 1, Detail: w.String()}
 	if w.Reason == watermark.ReasonSourceBack {
 		c.Detail = "the first sender has written since the tenant was restored, and the others get a retry horizon"
 	}
 	return min(mark, c.Ceiling), append([]heartbeat.Cause{{Cause: c, Partition: t.Layout.First()}}, causes...)
+}
+
+// isStandby reports whether a tenant's rule state is a copy of another cluster's, which evaluates the rules.
+func (s *Scheduler) isStandby(id string) bool {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	return ok && t.Region.Standby
 }
 
 // restoredGap is for rules.Holes. It is zero if the senders were given up, since their absence is then to page.

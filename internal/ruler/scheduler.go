@@ -236,15 +236,19 @@ func (s *Scheduler) followCatalog() {
 		h.rulesVersion = version
 		groups := byGroup(sources)
 		for _, source := range sources {
-			s.assign(h, source.Created, source.Created, source.Tenant, groups[source.Created])
+			if !s.isStandby(source.Tenant) {
+				s.assign(h, source.Created, source.Created, source.Tenant, groups[source.Created])
+			}
 		}
 		for _, j := range h.jobs {
-			if j.listedAt != version {
+			if j.listedAt != version && s.isStandby(j.queue.tenant) {
+				s.dropJob(j)
+			} else if j.listedAt != version {
 				s.assign(h, j.id, j.lane, j.queue.tenant, groups[j.id])
 			}
 		}
 		for _, g := range h.Rules().Groups() {
-			if h.jobs[g.ID] == nil && g.IsMain() && g.Revision < version {
+			if h.jobs[g.ID] == nil && g.IsMain() && g.Revision < version && !s.isStandby(g.Tenant) {
 				s.assign(h, g.ID, g.ID, g.Tenant, nil)
 			}
 		}

@@ -44,7 +44,9 @@ type Holes struct {
 	Dependences *Dependences
 	// Restored, unless it is zero, runs from a restored tenant's backup until its senders had all had a try. Not all keep
 	// what they could not send, so no alert starts in it that lacking points could start. Afterwards it is a hole.
-	Restored   watermark.Span
+	Restored watermark.Span
+	// Promoted says that the alerts came with the tenant. Those from before the span then last through it.
+	Promoted   bool
 	Unrecorded []Unrecorded
 }
 
@@ -124,7 +126,7 @@ func (j *holeJudge) judge(
 		return breaches, nil
 	}
 	if window <= j.Restored.To && len(j.Dependences.of(j.rule, present)) > 0 {
-		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
+		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() && !j.isInherited(before[key]) })
 	}
 	if _, isWithin := j.readsUnrecordedUntil(window); isWithin {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !before[key].Firing() && !j.early[key].Firing() })
@@ -156,12 +158,15 @@ func (j *holeJudge) judge(
 	}
 	for _, key := range missing(before, breaches) {
 		a, t := before[string(key)], j.early[string(key)]
-		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 || len(j.Outages) == 0 {
+		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 {
 			continue
 		}
-		isKept, err := j.mayEndForGap(ctx, window, a)
-		if err != nil {
-			return nil, err
+		isKept := j.isInherited(a) && j.Restored.From < window && window <= j.Restored.To
+		if !isKept && len(j.Outages) > 0 {
+			var err error
+			if isKept, err = j.mayEndForGap(ctx, window, a); err != nil {
+				return nil, err
+			}
 		}
 		if !isKept {
 			continue
@@ -175,6 +180,11 @@ func (j *holeJudge) judge(
 		breaches[string(key)] = a
 	}
 	return breaches, nil
+}
+
+// isInherited reports whether an alert began in the cluster from which its tenant has taken over.
+func (h Holes) isInherited(a rulestate.Alert) bool {
+	return h.Promoted && a.ActiveAt != 0 && (a.ActiveAt <= h.Restored.From || a.Firing())
 }
 
 // holeThatStarts returns the hole that may be why an alert is in breach, or none.

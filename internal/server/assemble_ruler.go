@@ -28,6 +28,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Clock: n.time, Logger: n.cfg.Logger,
 		History:    n.history,
 		TenantURLs: n.catalog.AlertmanagerURLs,
+		Standby:    n.catalog.IsStandby,
 		Deleting:   func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
 		LongestWait: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {

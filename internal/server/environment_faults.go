@@ -37,6 +37,6 @@ func (n *node) partitionOf(tenant string, series model.Labels) (model.Partition,
 	if !ok {
 		return 0, false
 	}
-	id := model.NewHasher(n.catalog.Cluster().Seed, t.ID).ID(series)
+	id := model.NewHasher(t.Seed(n.catalog.Cluster().Seed), t.ID).ID(series)
 	return t.Layout.Route(id, math.MaxInt64), true
 }

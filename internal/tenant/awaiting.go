@@ -11,6 +11,8 @@ type Awaiting struct {
 	Back int64 `json:"back,omitempty"`
 	// Released is when somebody ended the wait.
 	Released int64 `json:"released,omitempty"`
+	// Promoted says that the tenant was a standby until Since, so that its rules go on from about MissingFrom, with their alerts.
+	Promoted bool `json:"promoted,omitempty"`
 }
 
 // AwaitedUntil returns when the wait for a restored tenant's senders ends, or 0 if there has been none. That is a

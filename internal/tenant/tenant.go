@@ -47,6 +47,7 @@ type Tenant struct {
 	FormerRules FormerRules
 	Deletions   Deletions
 	Awaiting    Awaiting
+	Region      Region
 	// Losses are those that the catalog knows of, accepted or not. Each partition also knows its own latest recovery.
 	Losses []Loss
 	// RestoredThrough is the time of the latest recovery after which the points that were set aside have been restored.

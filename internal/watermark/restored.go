@@ -16,6 +16,10 @@ func RestoredWait(t *tenant.Tenant, now int64) (_ Wait, lasts bool) {
 	since := t.Awaiting.Since
 	// Every series lacks the time since the backup, so only those that are still silent are awaited.
 	silent := Trouble{Span: Span{From: since, To: until}, NoHoles: true, Stuck: true, Strangers: true}
+	if t.Awaiting.Promoted {
+		// Its rules have the windows since the copy ended before them, whose points the senders may still bring.
+		silent.From, silent.NoHoles = max(t.Awaiting.MissingFrom, 1), false
+	}
 	w := Wait{Reason: ReasonRestored, Since: since, Until: until, Trouble: silent}
 	if areBack {
 		w.Reason = ReasonSourceBack
@@ -27,10 +31,10 @@ func RestoredWait(t *tenant.Tenant, now int64) (_ Wait, lasts bool) {
 func (o Outlook) AwaitingRestored(t *tenant.Tenant) Outlook {
 	// A release takes effect at once, though the partition's clock is a little behind.
 	w, lasts := RestoredWait(t, max(o.Limit+o.Lateness, t.Awaiting.Released))
-	if !lasts || o.Limit < w.Since {
+	if !lasts || o.Limit < w.Trouble.From {
 		return o
 	}
-	awaited := Outlook{Tenant: w.Since - 1, Unseen: o.Limit, Limit: o.Limit, Troubles: []Trouble{w.Trouble}}
+	awaited := Outlook{Tenant: w.Trouble.From - 1, Unseen: o.Limit, Limit: o.Limit, Troubles: []Trouble{w.Trouble}}
 	if w.Reason == ReasonRestored {
 		awaited.Unseen, awaited.Waits = awaited.Tenant, []Wait{w}
 	}

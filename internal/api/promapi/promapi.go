@@ -170,6 +170,9 @@ func (r *response) whyIncomplete() string {
 }
 
 func incomplete(c *query.Coverage) string {
+	if len(c.Missing) == 0 && c.Uncopied != "" {
+		return c.Uncopied
+	}
 	if len(c.Missing) == 0 && c.RecoveredAt == 0 {
 		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing or out of date"
 	}

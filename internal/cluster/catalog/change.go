@@ -71,6 +71,9 @@ func (s *state) applyAttempt(a attempt) error {
 	if err := s.admit(a.By); err != nil {
 		return invalid("%v", err)
 	}
+	if err := s.refuseEditOfStandby(a.Change); err != nil {
+		return err
+	}
 	if !s.meetsCondition(a.Change) {
 		return invalid("%v", ErrConflict)
 	}
@@ -178,6 +181,8 @@ type Change struct {
 	// So are InsertLostEdit and NoteSamplings.
 	InsertLostEdit *RuleGroup     `json:"insert_lost_edit,omitempty"`
 	NoteSamplings  *NoteSamplings `json:"note_samplings,omitempty"`
+	// So is Regions.
+	Regions *RegionChange `json:"regions,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -340,6 +345,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.insertLostEdit(*c.InsertLostEdit)
 	case c.NoteRestored != nil:
 		s.noteRestored(*c.NoteRestored)
+	case c.Regions != nil:
+		err = s.changeRegions(*c.Regions)
 	case c.Finalize != 0:
 		err = s.finalize(c.Finalize)
 	default:

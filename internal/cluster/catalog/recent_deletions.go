@@ -54,6 +54,7 @@ func (s *state) keepDeletion(d RecentDeletion) error {
 	if s.RecentDeletions = append(others, d); d.Series == nil || isRepeated {
 		return nil
 	}
+	s.keepForStandbys(d)
 	return s.endDeletion(d.Tenant, d.Through)
 }
 

@@ -64,6 +64,8 @@ type Snapshot struct {
 	BlockGivenUpAt int64 `json:"block_given_up_at,omitempty"`
 	// RecoveredAt is when the catalog was last found to have gone back. See recovery.go.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
+	// Link leads to the cluster that this one follows, from cluster version 11. It holds a secret.
+	Link *Link `json:"link,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }
@@ -100,6 +102,8 @@ type TenantRecord struct {
 	Samplings tenant.Samplings `json:"samplings,omitempty"`
 	// Awaiting is kept from cluster version 11.
 	Awaiting tenant.Awaiting `json:"awaiting,omitzero"`
+	// So is Region.
+	Region tenant.Region `json:"region,omitzero"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 	// MergedGaps cover those for which there was no room.
@@ -284,7 +288,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		Samplings: r.Samplings, Awaiting: r.Awaiting,
+		Samplings: r.Samplings, Awaiting: r.Awaiting, Region: r.Region,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, TagKeys: r.TagKeys, Deletions: r.Deletions,
 		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough, Local: new(tenant.Local),

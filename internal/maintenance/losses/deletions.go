@@ -45,6 +45,10 @@ func (s *Service) AdmitDeletion(ctx context.Context, t *tenant.Tenant, d shard.D
 	}
 	at := max(found.latest(partitions...), t.LatestLoss())
 	const wayOn = "an administrator first restores what can be, and then runs tidemark tenant set %s loss_accepted_until=$(date +%%s)"
+	if t.HasGap() {
+		return refusef("nothing has been deleted, since the tenant was promoted at %s, and the old cluster could still bring the points back; "+
+			"to give up what that has, an administrator runs tidemark tenant set %s loss_accepted_until=$(date +%%s)", date(t.Region.PromotedAt), t.ID)
+	}
 	isOpen := at != 0 && !t.Settings.AcceptsLoss(at)
 	if isOpen && (!d.AfterRestores || s.cfg.Catalog.Versions().Current.WritesV10()) {
 		return refusef("nothing has been deleted, since the recovery of %s is still open, and a restore could bring the points back; "+wayOn, date(at), t.ID)

@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func hasRulesInForce(t *tenant.Tenant) bool {
-	return len(t.Settings.RetentionRules) > 0 && !t.Settings.Restoring
+	return len(t.Settings.RetentionRules) > 0 && !t.Settings.Restoring && !t.Region.Standby
 }
 
 func (cfg Config) enforce(ctx context.Context, t *tenant.Tenant) (failures error) {

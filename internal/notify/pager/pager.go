@@ -205,16 +205,21 @@ func (s *Service) followState(ctx context.Context) {
 	}
 	for key, r := range s.runners {
 		l, logged := r.store.(*leadership)
-		if (logged && s.led[l.replica.ID()] != l) || s.cfg.Catalog.Pager(key.tenant) != r.source.Load() {
+		if (logged && s.led[l.replica.ID()] != l) || s.cfg.Catalog.Pager(key.tenant) != r.source.Load() || s.isStandby(key.tenant) {
 			r.wakeUp()
 		}
 	}
 	s.active.Set(float64(len(s.runners)))
 }
 
+func (s *Service) isStandby(id string) bool {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	return ok && t.Region.Standby
+}
+
 // ensureRunner is called with the lock held.
 func (s *Service) ensureRunner(ctx context.Context, key runnerKey, store store) {
-	if s.runners[key] != nil {
+	if s.runners[key] != nil || s.isStandby(key.tenant) {
 		return
 	}
 	r := newRunner(s, store, key.tenant)

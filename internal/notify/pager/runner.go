@@ -78,7 +78,7 @@ func (r *runner) run(ctx context.Context) {
 			<-r.finished
 		}
 	}()
-	for r.store.lasts() {
+	for r.store.lasts() && !r.isStandby(r.tenant) {
 		// A notification is forgotten before the state is read, so the state has its record.
 		for len(r.finished) > 0 {
 			ended := <-r.finished

@@ -67,6 +67,10 @@ func (s *State) Apply(entry []byte) (*Result, error) {
 		return &Result{Superseded: true}, nil
 	}
 	s.remove(c.Tenant)
+	if c.Replace {
+		s.add(c.Tenant, tenantStateOf(&Tenant{Epoch: c.Epoch, Alerts: c.Alerts, Silences: c.Silences, Records: c.Records}))
+		return &Result{}, nil
+	}
 	if t == nil || c.Epoch > t.epoch || c.ForgetAll {
 		t = newTenantState(c.Epoch)
 	}
@@ -193,17 +197,34 @@ func (s *State) Restore(snapshot []byte) error {
 		s.fence(f.Id, f.Epoch)
 	}
 	for _, saved := range m.Tenants {
-		t := newTenantState(saved.Epoch)
-		for _, a := range saved.Alerts {
-			t.alerts.put(ID(a), a)
-		}
-		for _, silence := range saved.Silences {
-			t.silences.put(silence.Id, silence)
-		}
-		for _, r := range saved.Records {
-			t.records.put(r.Key, r)
-		}
-		s.add(saved.Id, t)
+		s.add(saved.Id, tenantStateOf(saved))
 	}
 	return nil
+}
+
+func tenantStateOf(saved *Tenant) *tenantState {
+	t := newTenantState(saved.Epoch)
+	for _, a := range saved.Alerts {
+		t.alerts.put(ID(a), a)
+	}
+	for _, silence := range saved.Silences {
+		t.silences.put(silence.Id, silence)
+	}
+	for _, r := range saved.Records {
+		t.records.put(r.Key, r)
+	}
+	return t
+}
+
+// Export encodes a tenant's state as a Tenant. Equal states give equal bytes, and an empty one gives none.
+func (s *State) Export(id string) []byte {
+	s.mu.RLock()
+	t := s.tenants[id]
+	if t == nil {
+		s.mu.RUnlock()
+		return nil
+	}
+	m := &Tenant{Epoch: t.epoch, Alerts: t.alerts.sorted(), Silences: t.silences.sorted(), Records: t.records.sorted()}
+	s.mu.RUnlock()
+	return codec.AppendProto(nil, m)
 }

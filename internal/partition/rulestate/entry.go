@@ -52,6 +52,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 			Group: m.Group, Revision: m.Group + m.RevisionsSince, Window: m.Window, Next: m.Window + m.Interval,
 			Skipped: m.Skipped, Changes: codec.Convert(m.Changes, d.change), Members: m.Members,
 		}
+	case *rulestatepb.Op_Adopt:
+		return d.adopt(op.Adopt)
 	case *rulestatepb.Op_Owe:
 		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Recover:

@@ -840,7 +840,9 @@ type Change struct {
 	// Says that the tenant's pagers before epoch have been deleted, and changes nothing else.
 	Fence bool `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Lets an alert that several late pages share keep the whole time for which they fired.
-	JoinsSpells   bool `protobuf:"varint,31,opt,name=joins_spells,json=joinsSpells,proto3" json:"joins_spells,omitempty"`
+	JoinsSpells bool `protobuf:"varint,31,opt,name=joins_spells,json=joinsSpells,proto3" json:"joins_spells,omitempty"`
+	// The tenant's state becomes the alerts, silences and records, as they are. For a standby, from cluster version 11.
+	Replace       bool `protobuf:"varint,40,opt,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +971,13 @@ func (x *Change) GetFence() bool {
 func (x *Change) GetJoinsSpells() bool {
 	if x != nil {
 		return x.JoinsSpells
+	}
+	return false
+}
+
+func (x *Change) GetReplace() bool {
+	if x != nil {
+		return x.Replace
 	}
 	return false
 }
@@ -1299,7 +1308,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x16\n" +
 	"\x06untold\x18\x05 \x03(\x06R\x06untold\x12\x1b\n" +
-	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\xf1\x03\n" +
+	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\x8b\x04\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1316,7 +1325,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"forget_all\x18\v \x01(\bR\tforgetAll\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x14\n" +
 	"\x05fence\x18\x1e \x01(\bR\x05fence\x12!\n" +
-	"\fjoins_spells\x18\x1f \x01(\bR\vjoinsSpells\"z\n" +
+	"\fjoins_spells\x18\x1f \x01(\bR\vjoinsSpells\x12\x18\n" +
+	"\areplace\x18( \x01(\bR\areplace\"z\n" +
 	"\x06Result\x12%\n" +
 	"\x0erefused_alerts\x18\x01 \x01(\rR\rrefusedAlerts\x12)\n" +
 	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\x12\x1e\n" +

@@ -88,6 +88,7 @@ type Op struct {
 	//	*Op_Report
 	//	*Op_Turn
 	//	*Op_Outages
+	//	*Op_Adopt
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -283,6 +284,15 @@ func (x *Op) GetOutages() *Outages {
 	return nil
 }
 
+func (x *Op) GetAdopt() *Adopt {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Adopt); ok {
+			return x.Adopt
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -355,6 +365,10 @@ type Op_Outages struct {
 	Outages *Outages `protobuf:"bytes,28,opt,name=outages,proto3,oneof"`
 }
 
+type Op_Adopt struct {
+	Adopt *Adopt `protobuf:"bytes,40,opt,name=adopt,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -389,6 +403,62 @@ func (*Op_Turn) isOp_Op() {}
 
 func (*Op_Outages) isOp_Op() {}
 
+func (*Op_Adopt) isOp_Op() {}
+
+// Adopt replaces the groups and pages of a standby's tenants. It needs cluster version 11.
+type Adopt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenants []string               `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Beside each tenant, an encoded Snapshot.
+	States        [][]byte `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adopt) Reset() {
+	*x = Adopt{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adopt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adopt) ProtoMessage() {}
+
+func (x *Adopt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
+func (*Adopt) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Adopt) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Adopt) GetStates() [][]byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +489,7 @@ type Define struct {
 
 func (x *Define) Reset() {
 	*x = Define{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[2]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +501,7 @@ func (x *Define) String() string {
 func (*Define) ProtoMessage() {}
 
 func (x *Define) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[2]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +514,7 @@ func (x *Define) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Define.ProtoReflect.Descriptor instead.
 func (*Define) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{2}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Define) GetGroup() uint64 {
@@ -564,7 +634,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[3]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +646,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[3]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +659,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{3}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pace) GetAfter() int64 {
@@ -632,7 +702,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[4]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +714,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[4]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +727,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Advance) GetGroup() uint64 {
@@ -724,7 +794,7 @@ type Owe struct {
 
 func (x *Owe) Reset() {
 	*x = Owe{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +806,7 @@ func (x *Owe) String() string {
 func (*Owe) ProtoMessage() {}
 
 func (x *Owe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +819,7 @@ func (x *Owe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owe.ProtoReflect.Descriptor instead.
 func (*Owe) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Owe) GetGroup() uint64 {
@@ -804,7 +874,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +886,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +899,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Debt) GetRule() uint64 {
@@ -864,7 +934,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +946,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +959,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetRule() uint64 {
@@ -960,7 +1030,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1042,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1055,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Results) GetFrom() int64 {
@@ -1032,7 +1102,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1114,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1127,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -1148,7 +1218,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1230,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1243,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Alert) GetLabels() []byte {
@@ -1243,7 +1313,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1325,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1338,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hole) GetUntil() int64 {
@@ -1298,7 +1368,7 @@ type Outages struct {
 
 func (x *Outages) Reset() {
 	*x = Outages{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1380,7 @@ func (x *Outages) String() string {
 func (*Outages) ProtoMessage() {}
 
 func (x *Outages) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1393,7 @@ func (x *Outages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outages.ProtoReflect.Descriptor instead.
 func (*Outages) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outages) GetGroup() uint64 {
@@ -1357,7 +1427,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1439,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1452,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Span) GetFrom() int64 {
@@ -1417,7 +1487,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1499,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1512,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Early) GetGroup() uint64 {
@@ -1506,7 +1576,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1588,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1601,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transition) GetAlert() *Alert {
@@ -1567,7 +1637,7 @@ type RecordAhead struct {
 
 func (x *RecordAhead) Reset() {
 	*x = RecordAhead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1649,7 @@ func (x *RecordAhead) String() string {
 func (*RecordAhead) ProtoMessage() {}
 
 func (x *RecordAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1662,7 @@ func (x *RecordAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
 func (*RecordAhead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordAhead) GetGroup() uint64 {
@@ -1627,7 +1697,7 @@ type Ahead struct {
 
 func (x *Ahead) Reset() {
 	*x = Ahead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1709,7 @@ func (x *Ahead) String() string {
 func (*Ahead) ProtoMessage() {}
 
 func (x *Ahead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1722,7 @@ func (x *Ahead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
 func (*Ahead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ahead) GetRevision() uint64 {
@@ -1691,7 +1761,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1773,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1786,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -1768,7 +1838,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1850,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1863,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -1841,7 +1911,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1923,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1936,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -1929,7 +1999,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2011,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2024,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stamp) GetTenant() string {
@@ -1984,7 +2054,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2066,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2079,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Asker) GetTenant() string {
@@ -2051,7 +2121,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2133,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2146,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -2106,7 +2176,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2188,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2201,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -2181,7 +2251,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2263,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2276,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Discard) GetTenant() string {
@@ -2243,7 +2313,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2325,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2338,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recover) GetGroup() uint64 {
@@ -2303,7 +2373,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2385,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2398,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetTenant() string {
@@ -2360,7 +2430,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2442,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2455,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetTenant() string {
@@ -2442,7 +2512,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2524,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2537,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Turn) GetTenant() string {
@@ -2517,7 +2587,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2599,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2612,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -2634,7 +2704,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2716,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2729,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -2686,7 +2756,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2768,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2781,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2743,7 +2813,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2825,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2838,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2834,7 +2904,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2916,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2929,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2993,7 +3063,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3075,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3088,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{35}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -3128,7 +3198,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3210,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3223,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{36}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Page) GetTenant() string {
@@ -3302,7 +3372,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3384,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3397,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{37}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -3364,7 +3434,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xb0\a\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xe3\a\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -3383,8 +3453,12 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\arelease\x18\x19 \x01(\v2\x1b.tidemark.rulestate.ReleaseH\x00R\arelease\x124\n" +
 	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06report\x12.\n" +
 	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turn\x127\n" +
-	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutagesB\x04\n" +
-	"\x02op\"\x8f\x03\n" +
+	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutages\x121\n" +
+	"\x05adopt\x18( \x01(\v2\x19.tidemark.rulestate.AdoptH\x00R\x05adoptB\x04\n" +
+	"\x02op\"9\n" +
+	"\x05Adopt\x12\x18\n" +
+	"\atenants\x18\x01 \x03(\tR\atenants\x12\x16\n" +
+	"\x06states\x18\x02 \x03(\fR\x06states\"\x8f\x03\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -3647,104 +3721,106 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
-	(*Define)(nil),       // 2: tidemark.rulestate.Define
-	(*Pace)(nil),         // 3: tidemark.rulestate.Pace
-	(*Advance)(nil),      // 4: tidemark.rulestate.Advance
-	(*Owe)(nil),          // 5: tidemark.rulestate.Owe
-	(*Debt)(nil),         // 6: tidemark.rulestate.Debt
-	(*Change)(nil),       // 7: tidemark.rulestate.Change
-	(*Results)(nil),      // 8: tidemark.rulestate.Results
-	(*Gap)(nil),          // 9: tidemark.rulestate.Gap
-	(*Alert)(nil),        // 10: tidemark.rulestate.Alert
-	(*Hole)(nil),         // 11: tidemark.rulestate.Hole
-	(*Outages)(nil),      // 12: tidemark.rulestate.Outages
-	(*Span)(nil),         // 13: tidemark.rulestate.Span
-	(*Early)(nil),        // 14: tidemark.rulestate.Early
-	(*Transition)(nil),   // 15: tidemark.rulestate.Transition
-	(*RecordAhead)(nil),  // 16: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),        // 17: tidemark.rulestate.Ahead
-	(*Rewind)(nil),       // 18: tidemark.rulestate.Rewind
-	(*Remove)(nil),       // 19: tidemark.rulestate.Remove
-	(*Deliver)(nil),      // 20: tidemark.rulestate.Deliver
-	(*Stamp)(nil),        // 21: tidemark.rulestate.Stamp
-	(*Asker)(nil),        // 22: tidemark.rulestate.Asker
-	(*Announce)(nil),     // 23: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 24: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 25: tidemark.rulestate.Discard
-	(*Recover)(nil),      // 26: tidemark.rulestate.Recover
-	(*Release)(nil),      // 27: tidemark.rulestate.Release
-	(*Report)(nil),       // 28: tidemark.rulestate.Report
-	(*Turn)(nil),         // 29: tidemark.rulestate.Turn
-	(*Snapshot)(nil),     // 30: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 31: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 32: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 33: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 34: tidemark.rulestate.Group
-	(*Rule)(nil),         // 35: tidemark.rulestate.Rule
-	(*Page)(nil),         // 36: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 37: tidemark.rulestate.Delivery
+	(*Adopt)(nil),        // 2: tidemark.rulestate.Adopt
+	(*Define)(nil),       // 3: tidemark.rulestate.Define
+	(*Pace)(nil),         // 4: tidemark.rulestate.Pace
+	(*Advance)(nil),      // 5: tidemark.rulestate.Advance
+	(*Owe)(nil),          // 6: tidemark.rulestate.Owe
+	(*Debt)(nil),         // 7: tidemark.rulestate.Debt
+	(*Change)(nil),       // 8: tidemark.rulestate.Change
+	(*Results)(nil),      // 9: tidemark.rulestate.Results
+	(*Gap)(nil),          // 10: tidemark.rulestate.Gap
+	(*Alert)(nil),        // 11: tidemark.rulestate.Alert
+	(*Hole)(nil),         // 12: tidemark.rulestate.Hole
+	(*Outages)(nil),      // 13: tidemark.rulestate.Outages
+	(*Span)(nil),         // 14: tidemark.rulestate.Span
+	(*Early)(nil),        // 15: tidemark.rulestate.Early
+	(*Transition)(nil),   // 16: tidemark.rulestate.Transition
+	(*RecordAhead)(nil),  // 17: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 18: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 19: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 20: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 21: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 22: tidemark.rulestate.Stamp
+	(*Asker)(nil),        // 23: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 24: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 25: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 26: tidemark.rulestate.Discard
+	(*Recover)(nil),      // 27: tidemark.rulestate.Recover
+	(*Release)(nil),      // 28: tidemark.rulestate.Release
+	(*Report)(nil),       // 29: tidemark.rulestate.Report
+	(*Turn)(nil),         // 30: tidemark.rulestate.Turn
+	(*Snapshot)(nil),     // 31: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 32: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 33: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 34: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 35: tidemark.rulestate.Group
+	(*Rule)(nil),         // 36: tidemark.rulestate.Rule
+	(*Page)(nil),         // 37: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 38: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
-	2,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
-	4,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
-	14, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	18, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	19, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	20, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	25, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	16, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
-	21, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	23, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	22, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
-	5,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
-	26, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
-	27, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
-	28, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
-	29, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
-	12, // 17: tidemark.rulestate.Op.outages:type_name -> tidemark.rulestate.Outages
-	3,  // 18: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	7,  // 19: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 20: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
-	10, // 21: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	9,  // 22: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 23: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	9,  // 24: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	11, // 25: tidemark.rulestate.Alert.hole:type_name -> tidemark.rulestate.Hole
-	13, // 26: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
-	15, // 27: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	10, // 28: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	13, // 29: tidemark.rulestate.Transition.hides:type_name -> tidemark.rulestate.Span
-	17, // 30: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	24, // 31: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	34, // 32: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	36, // 33: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	24, // 34: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	33, // 35: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	22, // 36: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	31, // 37: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	29, // 38: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	12, // 39: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
-	32, // 40: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	9,  // 41: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	35, // 42: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	17, // 43: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	3,  // 44: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	10, // 45: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	15, // 46: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	9,  // 47: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 48: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	37, // 49: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	11, // 50: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	3,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
+	5,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
+	15, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
+	19, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	20, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	21, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	26, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	17, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	22, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	24, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	23, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	6,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
+	27, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
+	28, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
+	29, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
+	30, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
+	13, // 17: tidemark.rulestate.Op.outages:type_name -> tidemark.rulestate.Outages
+	2,  // 18: tidemark.rulestate.Op.adopt:type_name -> tidemark.rulestate.Adopt
+	4,  // 19: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	8,  // 20: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	7,  // 21: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	11, // 22: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	10, // 23: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	9,  // 24: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	10, // 25: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	12, // 26: tidemark.rulestate.Alert.hole:type_name -> tidemark.rulestate.Hole
+	14, // 27: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
+	16, // 28: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	11, // 29: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	14, // 30: tidemark.rulestate.Transition.hides:type_name -> tidemark.rulestate.Span
+	18, // 31: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	25, // 32: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	35, // 33: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	37, // 34: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	25, // 35: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	34, // 36: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	23, // 37: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	32, // 38: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	30, // 39: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	13, // 40: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
+	33, // 41: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	10, // 42: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	36, // 43: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	18, // 44: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	4,  // 45: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	11, // 46: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	16, // 47: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	10, // 48: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	9,  // 49: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	38, // 50: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	12, // 51: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -3770,6 +3846,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Report)(nil),
 		(*Op_Turn)(nil),
 		(*Op_Outages)(nil),
+		(*Op_Adopt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3777,7 +3854,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

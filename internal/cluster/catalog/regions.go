@@ -1,0 +1,388 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// This file has what both clusters keep when one follows the other, and mirror.go what a standby copies into its catalog.
+//
+// Invariants:
+//   - Only a tenant that is a standby of the linked cluster takes a change of the copy's, so a late one does nothing after a promotion.
+//   - A tenant yields only to a higher term, so two clusters never both yield.
+
+// Shares is into how many parts the followed tenants are hashed. One node copies each.
+const Shares = 8
+
+// A followed tenant keeps so many deletions that no standby has confirmed. The last stays, whatever its size.
+const mostKeptDeletions, mostKeptBytes = 256, 64 << 10
+
+// ShareOf returns the share of a tenant.
+func ShareOf(id string) int { return int(xxh3.HashString(id) % Shares) }
+
+// A Link leads to the cluster that this one follows. It is immutable.
+type Link struct {
+	URL     string `json:"url"`
+	Token   string `json:"token,omitempty"`
+	Cluster uint64 `json:"cluster"`
+	// Tenants, in order, are those that are followed, unless All are. A link to none lasts until those that were promoted have been filled in.
+	All     bool     `json:"all,omitempty"`
+	Tenants []string `json:"tenants,omitempty"`
+
+	Shares [Shares]Progress `json:"shares,omitzero"`
+}
+
+// Covers reports whether a name is followed. The link may be nil.
+func (l *Link) Covers(id string) bool {
+	if l == nil {
+		return false
+	}
+	_, isNamed := slices.BinarySearch(l.Tenants, id)
+	return l.All || isNamed
+}
+
+// Progress is what a share's current tenants have.
+type Progress struct {
+	tenant.Copied
+	// Behind has the exceptions.
+	Behind map[string]tenant.Copied `json:"behind,omitempty"`
+	// Problem says why the share is not being copied, or not all of it.
+	Problem string `json:"problem,omitempty"`
+}
+
+// A RegionChange is made from cluster version 11. One of the fields after Peer is set.
+type RegionChange struct {
+	// Peer is the ID of the other cluster.
+	Peer uint64 `json:"peer,omitempty"`
+
+	// Follow adds to the link. Unfollow takes a tenant from it, or with an empty name ends it.
+	Follow   *Link    `json:"follow,omitempty"`
+	Unfollow *string  `json:"unfollow,omitempty"`
+	Mirror   *Mirror  `json:"mirror,omitempty"`
+	Advance  *Advance `json:"advance,omitempty"`
+	Promote  *Promote `json:"promote,omitempty"`
+	// Repeated sets Region.Repeated. Restart has a tenant copied from the beginning. Filled ends the gaps of promoted tenants, given their terms.
+	Repeated map[string]int64  `json:"repeated,omitempty"`
+	Restart  string            `json:"restart,omitempty"`
+	Filled   map[string]uint64 `json:"filled,omitempty"`
+
+	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, how many
+	// deletions need not be kept for it.
+	Confirmed map[string]int64 `json:"confirmed,omitempty"`
+	Yield     []Yield          `json:"yield,omitempty"`
+}
+
+// Advance records a round of one share.
+type Advance struct {
+	Share int `json:"share"`
+	Progress
+	// Joined are the tenants that are current from now on. LostAt raises that of some.
+	Joined []string         `json:"joined,omitempty"`
+	LostAt map[string]int64 `json:"lost_at,omitempty"`
+}
+
+// Promote has a standby's tenant take over, or with an empty name all of them.
+type Promote struct {
+	Tenant string `json:"tenant,omitempty"`
+	At     int64  `json:"at"`
+}
+
+// Yield makes a tenant a standby of the cluster in which its copy has been promoted.
+type Yield struct {
+	Tenant string `json:"tenant"`
+	// Generation is the tenant's in the cluster that yields, and Successor that in the other. The rest are as in the promoted tenant's Region.
+	Generation uint64        `json:"generation,omitempty"`
+	Successor  uint64        `json:"successor,omitempty"`
+	Term       uint64        `json:"term"`
+	Copied     tenant.Copied `json:"copied,omitzero"`
+	Repeated   int64         `json:"repeated,omitempty"`
+}
+
+// CheckRegions says so if the upgrade must be finalized first.
+func (c *Catalog) CheckRegions() error {
+	if c.Versions().Current.WritesV10() {
+		return invalid("a cluster cannot follow, or be followed, until its upgrade is finalized; run `tidemark upgrade finalize`")
+	}
+	return nil
+}
+
+// ChangeRegions makes a change.
+func (c *Catalog) ChangeRegions(ctx context.Context, change RegionChange) error {
+	if err := c.CheckRegions(); err != nil {
+		return err
+	}
+	return c.Apply(ctx, Change{Regions: &change})
+}
+
+// Link returns nil unless the cluster follows another.
+func (c *Catalog) Link() *Link { return read(c, func(s *state) *Link { return s.Link }) }
+
+// IsStandby reports whether a tenant is a copy, or a name is about to be.
+func (c *Catalog) IsStandby(id string) bool {
+	return read(c, func(s *state) bool { return s.isStandby(id) })
+}
+
+func (s *state) isStandby(id string) bool {
+	if t := s.tenants[id]; t != nil {
+		return t.Region.Standby
+	}
+	return s.Link.Covers(id) && tenant.CheckID(id) == nil
+}
+
+// Copied returns what a tenant has of the one that it is or was a copy of.
+func (c *Catalog) Copied(id string) tenant.Copied {
+	return read(c, func(s *state) tenant.Copied { return s.copied(id) })
+}
+
+func (s *state) copied(id string) tenant.Copied {
+	t := s.tenants[id]
+	if t == nil {
+		return tenant.Copied{}
+	} else if !t.Region.Current || s.Link == nil {
+		return t.Region.Copied
+	}
+	share := &s.Link.Shares[ShareOf(id)]
+	if own, isBehind := share.Behind[id]; isBehind {
+		return own
+	}
+	return share.Copied
+}
+
+func (s *state) changeRegions(c RegionChange) error {
+	switch {
+	case c.Follow != nil:
+		return s.follow(*c.Follow)
+	case c.Unfollow != nil:
+		s.unfollow(*c.Unfollow)
+	case c.Promote != nil:
+		return s.promote(*c.Promote)
+	case c.Confirmed != nil:
+		s.confirmDeletions(c.Confirmed)
+	case c.Yield != nil:
+		s.yield(c.Peer, c.Yield)
+	case s.Link == nil || s.Link.Cluster != c.Peer:
+		return invalid("this cluster no longer follows that one")
+	case c.Mirror != nil:
+		return s.mirror(*c.Mirror)
+	case c.Advance != nil && 0 <= c.Advance.Share && c.Advance.Share < Shares:
+		s.advance(*c.Advance)
+	case c.Repeated != nil:
+		for id, count := range c.Repeated {
+			s.editCopy(id, func(r *tenant.Region) { r.Repeated = count })
+		}
+	case c.Restart != "":
+		s.editCopy(c.Restart, func(r *tenant.Region) { r.Current, r.Copied = false, tenant.Copied{} })
+	case c.Filled != nil:
+		s.endGaps(c.Filled)
+	default:
+		return invalid("the change is empty")
+	}
+	return nil
+}
+
+// editRegion spares the decoding of settings that setTenant does, since one change may concern every tenant.
+func (s *state) editRegion(id string, edit func(*tenant.Region)) {
+	if record, exists := s.Tenants[id]; exists {
+		edit(&record.Region)
+		t := *s.tenants[id]
+		t.Region = record.Region
+		s.Tenants[id], s.tenants[id] = record, &t
+	}
+}
+
+// isCopy reports whether a tenant exists, and is being copied over the link.
+func (s *state) isCopy(id string) bool {
+	r := s.Tenants[id].Region
+	return r.Standby && s.Link.Covers(id) && r.Peer == s.Link.Cluster
+}
+
+func (s *state) editCopy(id string, edit func(*tenant.Region)) {
+	if s.isCopy(id) {
+		s.editRegion(id, edit)
+	}
+}
+
+func (s *state) follow(add Link) error {
+	link := Link{Cluster: add.Cluster}
+	if s.Link != nil {
+		link = *s.Link
+	}
+	if link.Cluster != add.Cluster {
+		return invalid("this cluster is linked to another one, at %s, and follows one at a time; end that with `tidemark follow --stop`", link.URL)
+	}
+	link.URL, link.Token, link.All = add.URL, add.Token, link.All || add.All
+	link.Tenants = slices.Compact(slices.Sorted(slices.Values(slices.Concat(link.Tenants, add.Tenants))))
+	if link.All {
+		link.Tenants = nil
+	}
+	s.Link = &link
+	return nil
+}
+
+// freeze keeps a tenant's progress in its own record.
+func (s *state) freeze(id string) {
+	copied := s.copied(id)
+	s.editRegion(id, func(r *tenant.Region) { r.Current, r.Copied = false, copied })
+}
+
+// named returns the tenants that a command means by a name, which may be empty.
+func (s *state) named(id string) []string {
+	if id != "" {
+		return []string{id}
+	}
+	return slices.Collect(maps.Keys(s.Tenants))
+}
+
+func (s *state) unfollow(id string) {
+	for _, id := range s.named(id) {
+		if s.isCopy(id) {
+			s.freeze(id)
+		}
+	}
+	if s.uncover(id); id == "" {
+		s.Link = nil
+	}
+	s.dropIdleLink()
+}
+
+// uncover takes a name from the link, or with an empty one all.
+func (s *state) uncover(id string) {
+	if s.Link == nil {
+		return
+	}
+	link := *s.Link
+	link.All = link.All && id != ""
+	link.Tenants = slices.DeleteFunc(slices.Clone(link.Tenants), func(other string) bool { return id == "" || other == id })
+	s.Link = &link
+}
+
+func (s *state) dropIdleLink() {
+	if s.Link == nil || s.Link.All || len(s.Link.Tenants) > 0 {
+		return
+	}
+	for _, t := range s.tenants {
+		if t.Region.PromotedAt != 0 && t.Region.Peer == s.Link.Cluster {
+			return
+		}
+	}
+	s.Link = nil
+}
+
+func (s *state) advance(c Advance) {
+	link := *s.Link
+	link.Shares[c.Share] = c.Progress
+	s.Link = &link
+	for _, id := range c.Joined {
+		s.editCopy(id, func(r *tenant.Region) { r.Current = true })
+	}
+	for id, at := range c.LostAt {
+		s.editCopy(id, func(r *tenant.Region) { r.LostAt = max(r.LostAt, at) })
+	}
+}
+
+func (s *state) promote(c Promote) error {
+	if _, exists := s.Tenants[c.Tenant]; c.Tenant != "" && !exists {
+		return invalid("there is no tenant %s here", c.Tenant)
+	}
+	for _, id := range s.named(c.Tenant) {
+		record := s.Tenants[id]
+		if !record.Region.Standby {
+			continue
+		}
+		s.freeze(id)
+		record = s.Tenants[id]
+		r := &record.Region
+		r.Standby, r.Term, r.PromotedAt, r.Sum = false, r.Term+1, c.At, 0
+		// The old cluster may come to follow this one, from now on.
+		r.Followed, r.Deleted, r.Kept, r.LastEnded = true, 0, nil, record.Deletions.Last
+		record.Awaiting = tenant.Awaiting{MissingFrom: min(r.Copied.Through, c.At), Since: c.At, Promoted: true}
+		record.Samplings = record.Samplings.Ended(c.At, func(uint64) bool { return true })
+		t := *s.tenants[id]
+		t.Region, t.Awaiting, t.Samplings = record.Region, record.Awaiting, record.Samplings
+		s.Tenants[id], s.tenants[id] = record, &t
+	}
+	s.RulesVersion = s.Version
+	s.uncover(c.Tenant)
+	s.dropIdleLink()
+	return nil
+}
+
+func (s *state) endGaps(terms map[string]uint64) {
+	for id, term := range terms {
+		s.editRegion(id, func(r *tenant.Region) {
+			if r.Term == term {
+				r.PromotedAt = 0
+			}
+		})
+	}
+	s.dropIdleLink()
+}
+
+func (s *state) yield(peer uint64, all []Yield) {
+	for _, y := range all {
+		record, exists := s.Tenants[y.Tenant]
+		if !exists || record.Generation != y.Generation || y.Term <= record.Region.Term {
+			continue
+		}
+		yielded := tenant.Region{Standby: true, Term: y.Term, Peer: peer, Generation: y.Successor, Copied: y.Copied, LostAt: record.Region.LostAt}
+		yielded.Seed, yielded.Began = record.Region.Seed, y.Copied.AsOf
+		if y.Repeated != record.Region.Deleted {
+			yielded.Repeated, yielded.Copied = -1, tenant.Copied{}
+		}
+		s.editRegion(y.Tenant, func(r *tenant.Region) { *r = yielded })
+		s.setSuperseded(y.Tenant, nil)
+		s.measure(y.Tenant)
+	}
+	s.RulesVersion = s.Version
+}
+
+func (s *state) confirmDeletions(counts map[string]int64) {
+	for id, count := range counts {
+		last := s.Tenants[id].Deletions.Last
+		s.editRegion(id, func(r *tenant.Region) {
+			if !r.Followed {
+				r.Followed, r.LastEnded = true, last
+			}
+			r.Kept = r.Kept[len(r.Kept)-int(min(max(r.Deleted-count, 0), int64(len(r.Kept)))):]
+		})
+	}
+}
+
+// keepForStandbys notes a deletion of series that every partition has committed.
+func (s *state) keepForStandbys(d RecentDeletion) {
+	if !s.Tenants[d.Tenant].Region.Followed {
+		return
+	}
+	s.editRegion(d.Tenant, func(r *tenant.Region) {
+		r.Deleted, r.LastEnded, r.Kept = r.Deleted+1, d.ID, append(slices.Clip(r.Kept), d.Series)
+		for len(r.Kept) > mostKeptDeletions || (len(r.Kept) > 1 && len(slices.Concat(r.Kept...)) > mostKeptBytes) {
+			r.Kept = r.Kept[1:]
+		}
+	})
+}
+
+// refuseEditOfStandby returns an error for a change that would make a copy differ, or take the name of one.
+func (s *state) refuseEditOfStandby(c Change) error {
+	var id string
+	switch {
+	case c.Configure != nil:
+		id = c.Configure.Tenant
+	case c.Grant != nil:
+		id = c.Grant.Tenant
+	case c.GrantOwn != nil:
+		id = c.GrantOwn.Tenant
+	case c.PutGroup != nil:
+		id = c.PutGroup.Tenant
+	case c.PutPager != nil:
+		id = c.PutPager.Tenant
+	}
+	if id != "" && s.isStandby(id) {
+		return invalid("%v", tenant.StandbyError(id))
+	}
+	return nil
+}

@@ -1,0 +1,348 @@
+package regions
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	roundEvery  = time.Second
+	statesEvery = 3 * time.Second
+	// stuckAfter is how long a replica's clock may stand still before another replica is asked.
+	stuckAfter = 3 * time.Second
+	// A share's progress names the mostBehind slowest tenants, if they are further than apartFrom, in milliseconds, from the foremost.
+	mostBehind, apartFrom = 256, 2000
+	maxProblemBytes       = 500
+)
+
+// A share copies its tenants, one round after the other. Only the progress is kept in the catalog. All else is found again by
+// whichever node comes to run it.
+type share struct {
+	*peer
+	number  int
+	cursors map[model.Partition]cursor
+	clocks  map[model.Partition]partitionClock
+	tenants map[string]*followed
+	// template is the sum of this cluster's, by which the tenants' settings were made.
+	template  uint64
+	commonSum uint64
+	// statesAt is when those of rules and pagers are due.
+	statesAt time.Duration
+}
+
+type partitionClock struct {
+	time    int64
+	movedAt time.Duration
+}
+
+// A round is one request, and what is done with its answer.
+type round struct {
+	request roundRequest
+	answer  roundAnswer
+	// tenants are the current copies, and due those for which a deletion or the history was waiting before the request.
+	tenants map[string]*tenant.Tenant
+	due     map[string]*followed
+	// whole has the partitions of which the current tenants have all that the answer describes.
+	whole  map[model.Partition]*tapped
+	joined []string
+
+	mu       sync.Mutex
+	problems []string
+}
+
+func (r *round) note(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.problems = append(r.problems, err.Error())
+	}
+}
+
+func (r *round) hasWhole(partitions []model.Partition) bool {
+	return !slices.ContainsFunc(partitions, func(p model.Partition) bool { return r.whole[p] == nil })
+}
+
+func newShare(from *peer, number int) *share {
+	return &share{
+		peer: from, number: number, cursors: map[model.Partition]cursor{}, clocks: map[model.Partition]partitionClock{},
+		tenants: map[string]*followed{},
+	}
+}
+
+func (s *share) run(ctx context.Context) {
+	// An old copy of the catalog could have a tenant for further than it is.
+	for s.cfg.Catalog.Sync(ctx) != nil && clock.Sleep(ctx, roundEvery) {
+	}
+	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
+		began, r := s.cfg.Clock.Mono(), s.nextRound()
+		if pause = roundEvery; !r.request.All && len(r.request.Tenants) == 0 {
+			continue
+		}
+		r.note(crashguard.Catch(func() error { return s.play(ctx, r) }))
+		if err := s.publish(ctx, r); err == nil && len(r.problems) == 0 && s.isUrgent(r) {
+			pause = roundEvery / 10
+		} else {
+			pause = max(roundEvery/10, began+roundEvery-s.cfg.Clock.Mono())
+		}
+	}
+}
+
+// isUrgent reports whether the next round has work to do at once.
+func (s *share) isUrgent(r *round) bool {
+	for id, f := range s.tenants {
+		if t, ok := s.cfg.Catalog.Tenant(id); ok && f.isDue(t) {
+			return true
+		}
+	}
+	return r.answer.More
+}
+
+func (s *share) nextRound() *round {
+	c := s.cfg.Catalog
+	r := &round{due: map[string]*followed{}, whole: map[model.Partition]*tapped{}}
+	r.request = roundRequest{Cluster: s.id, Known: map[string]known{}, Common: s.commonSum}
+	r.request.Share, r.request.Cursors, r.request.States = s.number, s.cursors, s.cfg.Clock.Mono() >= s.statesAt
+	if link := c.Link(); link != nil {
+		r.request.All = link.All
+		r.request.Tenants = slices.DeleteFunc(slices.Clone(link.Tenants), func(id string) bool { return catalog.ShareOf(id) != s.number })
+	}
+	if template := sumOf(c.Template()); template != s.template {
+		s.template, s.commonSum, s.tenants = template, 0, map[string]*followed{}
+	}
+	r.tenants = s.copies(&r.request.scope)
+	maps.DeleteFunc(s.tenants, func(id string, f *followed) bool { return !r.request.has(id) || !f.isOf(c.Tenant(id)) })
+	for id, t := range r.tenants {
+		r.request.Known[id] = known{Generation: t.Region.Generation}
+	}
+	for id, f := range s.tenants {
+		t := r.tenants[id]
+		r.request.Known[id] = known{Sum: f.Sum, Generation: f.Record.Generation, Confirmed: f.confirmed(t, s.cfg.Clock.Mono())}
+		if t != nil && f.isDue(t) {
+			r.due[id], r.request.Fresh, r.request.States = f, true, true
+		}
+		if f.lacksDashboards {
+			r.request.Dashboards, r.request.States = append(r.request.Dashboards, id), true
+		}
+	}
+	return r
+}
+
+// copies returns the tenants of a scope that are copies of the peer's.
+func (s *share) copies(of *scope) map[string]*tenant.Tenant {
+	all := map[string]*tenant.Tenant{}
+	for _, t := range s.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return s.isCopy(t) && of.has(t.ID) }) {
+		all[t.ID] = t
+	}
+	return all
+}
+
+func (p *peer) isCopy(t *tenant.Tenant) bool { return t.Region.Standby && t.Region.Peer == p.id }
+
+func (s *share) play(ctx context.Context, r *round) error {
+	messages, err := s.ask(ctx, RoundPath, answerPatience, &r.request, &r.answer)
+	if err != nil {
+		return fmt.Errorf("the cluster that is followed does not answer: %w", err)
+	}
+	// The cursors stay, so that no point is passed over for lack of its tenant's document.
+	if s.mirror(ctx, r); r.answer.More {
+		return nil
+	}
+	r.tenants = s.copies(&r.request.scope)
+	answered, err := s.storePages(ctx, r, messages)
+	if err != nil {
+		return err
+	}
+	s.catchUp(ctx, r, answered)
+	if r.request.States {
+		s.statesAt = s.cfg.Clock.Mono() + statesEvery - roundEvery/2
+		r.note(s.copyStates(ctx, r))
+	}
+	s.repeatDeletions(ctx, r)
+	s.join(ctx, r)
+	return nil
+}
+
+// isOnTaps reports whether a tenant has all the points before the cursors.
+func (s *share) isOnTaps(t *tenant.Tenant) bool {
+	f := s.tenants[t.ID]
+	return f != nil && !f.hasMissed && t.Region.Current
+}
+
+// storePages returns what the replicas have answered. The points of a tenant that is not on the taps are in its later copy.
+func (s *share) storePages(ctx context.Context, r *round, messages [][]byte) (answered []*tapped, _ error) {
+	answers := make([]tapAnswer, len(messages))
+	var all errgroup.Group
+	for i, message := range messages {
+		all.Go(func() error {
+			pages, err := unpack(message, &answers[i])
+			if err != nil || len(pages) == 0 {
+				return err
+			}
+			return s.storePage(ctx, pages[0], func(id string) *tenant.Tenant {
+				if t := r.tenants[id]; t != nil && s.isOnTaps(t) {
+					return t
+				}
+				return nil
+			})
+		})
+	}
+	err := all.Wait()
+	for _, a := range answers {
+		for i := range a.Tapped {
+			answered = append(answered, &a.Tapped[i])
+		}
+	}
+	return answered, err
+}
+
+// catchUp reads from the shards what the taps that were opened cannot give, and moves the cursors.
+func (s *share) catchUp(ctx context.Context, r *round, answered []*tapped) {
+	opened, wants := map[model.Partition]bool{}, map[model.Partition][]wanted{}
+	for _, a := range answered {
+		opened[a.Partition] = a.Opened && a.Error == ""
+	}
+	for id, t := range r.tenants {
+		if f := s.tenants[id]; s.isOnTaps(t) {
+			for _, p := range f.Partitions {
+				if opened[p] {
+					wants[p] = append(wants[p], wanted{Tenant: id, Generation: t.Region.Generation, Since: s.cfg.Catalog.Copied(id).AsOf})
+				}
+			}
+		}
+	}
+	failed := s.copyAll(ctx, wants, r.tenants)
+	now := s.cfg.Clock.Mono()
+	for _, a := range answered {
+		p, other := a.Partition, cursor{Turn: s.cursors[a.Partition].Turn + 1}
+		if a.Clock != s.clocks[p].time || a.Opened {
+			s.clocks[p] = partitionClock{a.Clock, now}
+		}
+		switch {
+		case a.Error != "":
+			r.note(fmt.Errorf("partition %d of the cluster that is followed: %s", p, a.Error))
+			s.cursors[p] = other
+		case failed[p] != nil:
+			r.note(failed[p])
+			s.cursors[p] = other
+		case now-s.clocks[p].movedAt > stuckAfter:
+			s.cursors[p] = other
+		case a.More:
+			s.cursors[p] = a.Cursor
+		default:
+			s.cursors[p], r.whole[p] = a.Cursor, a
+		}
+	}
+}
+
+// join copies the history of the tenants that are not on the taps, or what they have missed. The taps have all that is written after it.
+func (s *share) join(ctx context.Context, r *round) {
+	wants := map[model.Partition][]wanted{}
+	var joining []string
+	for id, f := range r.due {
+		t, ok := s.cfg.Catalog.Tenant(id)
+		if !ok || r.tenants[id] == nil || s.isOnTaps(t) || t.Region.Repeated != f.Deleted || s.tenants[id] == nil || !r.hasWhole(s.tenants[id].Partitions) {
+			continue
+		}
+		joining = append(joining, id)
+		for _, p := range s.tenants[id].Partitions {
+			wants[p] = append(wants[p], wanted{Tenant: id, Generation: t.Region.Generation, Since: s.cfg.Catalog.Copied(id).AsOf})
+		}
+	}
+	failed := s.copyAll(ctx, wants, r.tenants)
+	for _, err := range failed {
+		r.note(err)
+	}
+	r.joined = slices.DeleteFunc(joining, func(id string) bool {
+		return slices.ContainsFunc(s.tenants[id].Partitions, func(p model.Partition) bool { return failed[p] != nil })
+	})
+	for _, id := range r.joined {
+		s.tenants[id].hasMissed = false
+	}
+}
+
+// publish puts the round's progress into the catalog.
+func (s *share) publish(ctx context.Context, r *round) error {
+	c, joined := s.cfg.Catalog, map[string]bool{}
+	advance := catalog.Advance{Share: s.number, Joined: r.joined, LostAt: map[string]int64{}}
+	for _, id := range r.joined {
+		joined[id] = true
+	}
+	all := map[string]tenant.Copied{}
+	for id, t := range s.copies(&r.request.scope) {
+		if !t.Region.Current && !joined[id] {
+			continue
+		}
+		all[id] = c.Copied(id)
+		f := s.tenants[id]
+		if f == nil || f.hasMissed || t.Region.Repeated != f.Deleted || f.awaitsDeletion(s.cfg.Clock.Mono()) || !r.hasWhole(f.Partitions) {
+			continue
+		}
+		copied, lostAt := r.reached(id, f.Partitions)
+		if all[id] = copied; lostAt > t.Region.LostAt {
+			advance.LostAt[id] = lostAt
+		}
+	}
+	advance.Progress = progressOf(all)
+	if len(r.problems) > 0 {
+		advance.Problem = fmt.Sprintf("%.*s", maxProblemBytes, slices.Min(r.problems))
+	}
+	link := c.Link()
+	if link == nil || ctx.Err() != nil || sumOf(advance.Progress) == sumOf(link.Shares[s.number]) && len(advance.Joined)+len(advance.LostAt) == 0 {
+		return ctx.Err()
+	}
+	if advance.Problem != "" && link.Shares[s.number].Problem == "" {
+		s.cfg.Logger.Warn("the standby cannot copy everything, and goes on trying", "share", s.number, "problem", advance.Problem)
+	}
+	return s.change(ctx, catalog.RegionChange{Advance: &advance})
+}
+
+// reached returns how far some whole partitions had come with a tenant, and their latest recovery.
+func (r *round) reached(id string, partitions []model.Partition) (copied tenant.Copied, lostAt int64) {
+	copied.AsOf, copied.Through = math.MaxInt64, math.MaxInt64
+	for _, p := range partitions {
+		a := r.whole[p]
+		copied.AsOf, lostAt = min(copied.AsOf, a.Clock), max(lostAt, a.RecoveredAt)
+		if mark, isUsed := a.Marks[id]; isUsed {
+			copied.Through = min(copied.Through, mark)
+		}
+	}
+	if copied.Through == math.MaxInt64 {
+		copied.Through = 0
+	}
+	return copied, lostAt
+}
+
+// progressOf sums up the tenants, and has none for further than it is.
+func progressOf(all map[string]tenant.Copied) (p catalog.Progress) {
+	ids := slices.SortedFunc(maps.Keys(all), func(a, b string) int { return cmp.Or(cmp.Compare(all[a].Through, all[b].Through), cmp.Compare(a, b)) })
+	if len(ids) == 0 {
+		return p
+	}
+	foremost := all[ids[len(ids)-1]]
+	p.Copied, p.Behind = foremost, map[string]tenant.Copied{}
+	for _, id := range ids {
+		if own := all[id]; len(p.Behind) < mostBehind && max(foremost.Through-own.Through, foremost.AsOf-own.AsOf) > apartFrom {
+			p.Behind[id] = own
+		} else {
+			p.AsOf, p.Through = min(p.AsOf, own.AsOf), min(p.Through, own.Through)
+		}
+	}
+	return p
+}
+
+var errGone = errors.New("the tenant is no longer being copied")

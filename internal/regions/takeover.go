@@ -1,0 +1,76 @@
+package regions
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// stillAfter outlasts every write that the old cluster had begun to serve when it yielded.
+const stillAfter = 12 * time.Second
+
+// takeOver has the old cluster yield a share's promoted tenants and fills in their gaps, whenever it can be reached, until ctx ends.
+func (p *peer) takeOver(ctx context.Context, share int) {
+	for clock.Sleep(ctx, roundEvery) {
+		promoted := p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool {
+			return t.Region.PromotedAt != 0 && t.Region.Peer == p.id && catalog.ShareOf(t.ID) == share
+		})
+		if len(promoted) == 0 {
+			continue
+		}
+		if partitions, err := p.askToYield(ctx, promoted); err == nil && clock.Sleep(ctx, stillAfter) {
+			if err := p.fill(ctx, promoted, partitions); err != nil && ctx.Err() == nil {
+				p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
+			}
+		}
+	}
+}
+
+func (p *peer) askToYield(ctx context.Context, promoted []*tenant.Tenant) (map[string][]model.Partition, error) {
+	request := yieldRequest{Cluster: p.id, From: uint64(p.cfg.Catalog.Cluster().ID)}
+	for _, t := range promoted {
+		r := t.Region
+		request.Tenants = append(request.Tenants, catalog.Yield{
+			Tenant: t.ID, Generation: r.Generation, Successor: t.Generation, Term: r.Term, Copied: r.Copied, Repeated: r.Repeated,
+		})
+	}
+	var answer yieldAnswer
+	_, err := p.ask(ctx, YieldPath, answerPatience, request, &answer)
+	return answer.Partitions, err
+}
+
+// fill passes over a tenant whose loss has been accepted, since that may have deleted series. One that has not yielded keeps its
+// mark until then.
+func (p *peer) fill(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition) (err error) {
+	wants, tenants, terms := map[model.Partition][]wanted{}, map[string]*tenant.Tenant{}, map[string]uint64{}
+	for _, was := range promoted {
+		t, ok := p.cfg.Catalog.Tenant(was.ID)
+		if !ok || (t.HasGap() && partitions[t.ID] == nil) {
+			continue
+		}
+		if terms[t.ID] = was.Region.Term; t.HasGap() {
+			tenants[t.ID] = t
+			for _, from := range partitions[t.ID] {
+				wants[from] = append(wants[from], wanted{Tenant: t.ID, Generation: t.Region.Generation, Since: t.Region.Copied.AsOf})
+			}
+		}
+	}
+	failed := p.copyAll(ctx, wants, tenants)
+	maps.DeleteFunc(terms, func(id string, _ uint64) bool {
+		return slices.ContainsFunc(partitions[id], func(from model.Partition) bool { return failed[from] != nil })
+	})
+	for _, err = range failed {
+		break
+	}
+	if len(terms) == 0 {
+		return err
+	}
+	return errors.Join(err, p.change(ctx, catalog.RegionChange{Filled: terms}))
+}

@@ -1,0 +1,61 @@
+package tenant
+
+import "cmp"
+
+// A Region says how a tenant stands to the tenant of its name in another cluster. It is zero if there is none, and is kept
+// from cluster version 11. See journal/regions.md.
+type Region struct {
+	// Standby says that the tenant is a copy. It evaluates no rule, notifies nobody, and takes no write but the copy's.
+	Standby bool `json:"standby,omitempty"`
+	// Term counts the promotions. Of two clusters that both run the tenant, the one with the lower term yields.
+	Term uint64 `json:"term,omitempty"`
+	// Peer is the ID of the cluster that it is or was a copy of, and Generation that of the tenant there.
+	Peer       uint64 `json:"peer,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
+	// Copied is how far the copy had come when it last stopped. While it is Current, the catalog has that by the tenant's share.
+	Copied  Copied `json:"copied,omitzero"`
+	Current bool   `json:"current,omitempty"`
+	// Began is when the copy was made.
+	Began int64 `json:"began,omitempty"`
+	// Seed, unless it is 0, is that of the cluster where the tenant was made. See Tenant.Seed.
+	Seed uint64 `json:"seed,omitempty"`
+	// Sum is that of the document from which it has its settings.
+	Sum uint64 `json:"sum,omitempty"`
+	// Repeated counts the peer's deletions that have been repeated here. It is -1 if this cluster has made some that the peer has not.
+	Repeated int64 `json:"repeated,omitempty"`
+	// LostAt is the time of the peer's latest recovery, whose mark the copy inherits.
+	LostAt int64 `json:"lost_at,omitempty"`
+	// PromotedAt is set from a promotion until the peer has yielded, and what was not Copied has been filled in.
+	PromotedAt int64 `json:"promoted_at,omitempty"`
+
+	// Followed says that a standby has asked for the tenant. Deleted then counts its deletions of series. Kept has the latest,
+	// as encoded shard.Deletions, and LastEnded is the ID of the last.
+	Followed  bool     `json:"followed,omitempty"`
+	Deleted   int64    `json:"deleted,omitempty"`
+	Kept      [][]byte `json:"kept,omitempty"`
+	LastEnded uint64   `json:"last_ended,omitempty"`
+}
+
+// Copied says what a copy has. Both times are 0 until it has the history.
+type Copied struct {
+	// AsOf is a time of the other cluster's, by which it had acknowledged no point that the copy lacks.
+	AsOf int64 `json:"as_of,omitempty"`
+	// Through is the tenant's watermark there, as of then.
+	Through int64 `json:"through,omitempty"`
+}
+
+// Seed returns that by which the tenant's series are hashed, given the cluster's. A copy keeps its original's, since that
+// decides which half of an HA pair is preferred.
+func (t *Tenant) Seed(cluster uint64) uint64 { return cmp.Or(t.Region.Seed, cluster) }
+
+// HasGap reports whether the tenant was promoted, and lacks points that have been neither filled in nor given up.
+func (t *Tenant) HasGap() bool {
+	return t.Region.PromotedAt != 0 && !t.Settings.AcceptsLoss(t.Region.PromotedAt)
+}
+
+// StandbyError is the refusal of a write or an edit at a standby.
+type StandbyError string
+
+func (id StandbyError) Error() string {
+	return "this cluster is a standby for tenant " + string(id) + "; use the cluster that it follows, or have an administrator run `tidemark promote`"
+}
