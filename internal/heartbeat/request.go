@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ type Request struct {
 // Begin reports a write as soon as its headers have been read. From then until
 // it ends, no watermark passes its points.
 func (s *Sender) Begin(t *tenant.Tenant, sender string) Request {
-	return s.begin(&activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender})
+	return s.begin(&activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), seed: t.Region.Seed, sender: sender})
 }
 
 // BeginUnidentified is Begin for a tenant whose settings and partitions have yet to be found out.
@@ -132,6 +133,7 @@ func (r Request) Identify(t *tenant.Tenant) {
 	r.sender.mu.Lock()
 	defer r.sender.mu.Unlock()
 	r.active.terms, r.active.partitions = watermark.TermsOf(t), t.Layout.Partitions()
+	r.active.seed = t.Region.Seed
 }
 
 // Covers gives the request's valid series, with their labels, and the range of their timestamps.
@@ -142,7 +144,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	s, f := r.sender, r.active
 	var first, last []watermark.Stream
 	var firstSeries, lastSeries model.SeriesID
-	hasher := model.NewHasher(s.cfg.Seed, f.terms.Tenant)
+	hasher := model.NewHasher(cmp.Or(f.seed, s.cfg.Seed), f.terms.Tenant)
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		stream, labels := streamOf(batch, newest-lateness, newest)
 		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}

@@ -42,6 +42,7 @@ const (
 // An activeRequest is a request that has no answer yet.
 type activeRequest struct {
 	terms      watermark.Terms
+	seed       uint64            // as in tenant.Region
 	partitions []model.Partition // none while its tenant is looked up
 	sender     string
 	route

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // findTenant sets r.tenant, and creates the tenant if it is new. Creating it waits for the catalog, so the request is

@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFollowingRefusesWrongInputAndAStandbyRefusesEdits(t *testing.T) {
+	t.Parallel()
+	first, standby := startRegion(t, 1, 4), startRegion(t, 1, 8)
+	link, sh := startSwitch(t, first), administering(standby.Nodes[0])
+	from, to := account{t, link.URL, "a"}, account{t, standby.Nodes[0].URL, "a"}
+	at := time.Now().Add(-time.Minute)
+	from.write(seriesAt(at, 1, "up"))
+	account{t, from.url, "both"}.write(seriesAt(at, 1, "up"))
+	account{t, to.url, "both"}.write(seriesAt(at, 2, "up"))
+	to.must("PUT", "/admin/tenants/_default", `{"retention_days": 1}`)
+	follow := "follow --from-token " + adminToken + " --from "
+
+	sh.run(t, follow+to.url, 1, "this very cluster")
+	sh.run(t, follow+link.URL, 1, "both clusters have tenant both")
+	sh.run(t, follow+link.URL+" --tenant nobody", 1, "has no tenant")
+	sh.run(t, "follow --tenant a --from-token wrong --from "+link.URL, 1, "--from-token")
+	sh.run(t, "follow", 2, "--from")
+	sh.run(t, "promote", 1, "no standby")
+	sh.run(t, "promote --tenant both", 1, "no standby for tenant both")
+	require.Empty(t, decode[standbyStatus](t, to.call("GET", "/admin/standby", "")).From)
+
+	sh.run(t, follow+link.URL+" --tenant a", 0, "Following a")
+	to.awaitSame(from, at, "up")
+	require.Contains(t, to.must("GET", "/admin/tenants/a", "").body, `"retention_days":15`)
+	sh.run(t, "status", 0, "is a standby of "+link.URL+" for 1 tenant")
+	require.Contains(t, to.must("GET", "/metrics", "").body, "\ntidemark_standby_lag_seconds ")
+	require.NotContains(t, to.must("GET", "/admin/backup/catalog", "").body, adminToken)
+	_, beyond := to.ask(t, "up", time.Now())
+	require.False(t, beyond.Tidemark.Complete)
+	require.Contains(t, beyond.Warnings[0], "standby")
+
+	for _, refused := range []answer{
+		post(to.url, upAt(time.Now()), bearer(adminToken, "X-Scope-OrgID", "a")...),
+		to.call("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: A, expr: up}]}`),
+		to.call("PUT", "/api/v1/dashboards/d", `{"title": "D", "panels": []}`),
+		to.call("POST", "/api/v1/admin/tsdb/delete_series?match[]=up", ""),
+	} {
+		require.Equal(t, http.StatusServiceUnavailable, refused.status, refused.body)
+		require.Contains(t, refused.body, "standby for tenant a")
+	}
+	sh.run(t, "tenant set a max_series=1", 1, "standby for tenant a")
+	account{t, to.url, "both"}.write(seriesAt(time.Now(), 2, "up"))
+
+	// Another cluster comes to answer at that address, and has no such tenant.
+	link.to.Store(standby)
+	eventually(t, func(t *assert.CollectT) { sh.run(t, "status", 3, "another cluster answers") })
+	got, _ := to.ask(t, "up", at)
+	require.Len(t, got, 1)
+
+	link.to.Store(first)
+	sh.run(t, "follow --stop", 0, "Stopped")
+	from.write(seriesAt(at, 1, "later"))
+	sh.run(t, follow+link.URL+" --tenant a", 0)
+	to.awaitSame(from, at, "later")
+	from.must("DELETE", "/admin/tenants/a", "")
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNotFound, to.call("GET", "/admin/tenants/a", "").status)
+	})
+}
+
+// writeEverything gives a tenant each kind of point at some time.
+func writeEverything(a account, at time.Time) {
+	for i := range 20 {
+		host := fmt.Sprint(i)
+		a.write(
+			seriesAt(at, float64(i), "load", "host", host),
+			seriesAt(at.Add(-3*time.Hour), float64(i), "backfilled", "host", host),
+			seriesAt(at, 1, "paired", "host", host, "__replica__", "one"),
+			seriesAt(at, 2, "paired", "host", host, "__replica__", "two"),
+		)
+	}
+	for _, worker := range []int{1, 2, 1} {
+		a.export(order(worker, at))
+	}
+	second := post(a.url, remoteWrite(seriesAt(at, -1, "load", "host", "0")), bearer(adminToken, "X-Scope-OrgID", a.id)...)
+	require.NotEqual(a.t, 2, second.status/100, "a second value for one time")
+}
+
+var everything = []string{`load[1d]`, `backfilled[1d]`, `paired[1d]`, `paired{__replica__="one"}[1d]`, `paired{__replica__="two"}[1d]`, `sum_over_time(orders[1d])`}
