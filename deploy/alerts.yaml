@@ -163,6 +163,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found a damaged file."}
 
+      - alert: TidemarkStandbyBehind
+        expr: max by (job) (tidemark_standby_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The standby is {{ $value | humanizeDuration }} behind the cluster that it follows."}
+
       - alert: TidemarkOldDiskKept
         expr: tidemark_kept_disks > 0
         labels: {severity: warning}

@@ -90,7 +90,7 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 		}
 		r = authorizer.Bind(r, caller, route.Scope)
 		switch {
-		case rest.MayChange(route.Scope, r):
+		case rest.MayChange(route.Scope, r) && !route.OnlyReads:
 			if awaited(w, r) {
 				serveAudited(w, r, route, caller, logger)
 			}

@@ -44,11 +44,11 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	clear(snapshot.Deleted)
 	snapshot.Link = nil // It has another cluster's token.
 	for id, record := range snapshot.Tenants {
-		if record.Region.Standby || record.Region.PromotedAt != 0 {
-			// A copy lacks points, and so does whatever is restored from it.
-			record.Region.LostAt = max(record.Region.LostAt, record.Region.PromotedAt, c.Copied(id).AsOf)
+		// A copy lacks points, and so does whatever is restored from it.
+		r := record.Region
+		if record.Region = (tenant.Region{LostAt: max(r.LostAt, r.PeerGapAt, r.PromotedAt)}); r.Standby {
+			record.Region.LostAt = max(record.Region.LostAt, r.Began, c.Copied(id).AsOf)
 		}
-		record.Region = tenant.Region{LostAt: record.Region.LostAt}
 		snapshot.Tenants[id] = record
 	}
 	return snapshot

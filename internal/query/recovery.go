@@ -44,7 +44,7 @@ func (r *read) noteLosses(task *scan.Task) {
 		now = r.tenant
 	}
 	// The setting is rounded down.
-	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt, now.Region.LostAt/1000); seconds != 0 {
+	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt, now.Region.LostAt/1000, now.Region.PeerGapAt/1000); seconds != 0 {
 		note(loss{tenant.Loss{At: seconds*1000 + 999}, true})
 	}
 	for _, l := range now.Losses {

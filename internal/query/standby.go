@@ -3,8 +3,12 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -29,6 +33,9 @@ func (r *read) mayLackCopies() bool {
 
 // noteUncopied must precede the scan, since the copy goes on meanwhile.
 func (r *read) noteUncopied(task *scan.Task) {
+	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.Awaiting.Promoted {
+		r.noteRecordsOfGap(task)
+	}
 	if !r.mayLackCopies() {
 		return
 	}
@@ -60,6 +67,20 @@ func (r *read) noteGap(task *scan.Task, copied tenant.Copied, isBeyond bool) {
 			dateOf(at), dateOf(copied.Through), at/1000)
 	default:
 		r.copyNotice = fmt.Sprintf("the tenant was promoted, and lacks any backfill that the old cluster took after %s, "+ends, dateOf(copied.AsOf), at/1000)
+	}
+}
+
+// noteRecordsOfGap outlasts the gap, since what rules have recorded without its points stays as it is.
+func (r *read) noteRecordsOfGap(task *scan.Task) {
+	wait := r.tenant.Awaiting
+	if until, _ := r.tenant.AwaitedUntil(); task.MaxT <= wait.MissingFrom || task.MinT > until || r.tenant.Settings.AcceptsLoss(wait.Since) {
+		return
+	}
+	for metric := range r.cfg.Recorded(r.id) {
+		if slices.ContainsFunc(task.Matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricName && m.Value == metric }) {
+			r.copyNotice = fmt.Sprintf("rules may have recorded %s without some points around the promotion at %s; "+
+				"an administrator ends this warning by setting loss_accepted_until=%d", metric, dateOf(wait.Since), wait.Since/1000)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
+		Recorded:        n.recordedMetrics,
 		Copies:          n.catalog,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,

@@ -25,6 +25,8 @@ type Region struct {
 	Repeated int64 `json:"repeated,omitempty"`
 	// LostAt is the time of the peer's latest recovery, whose mark the copy inherits.
 	LostAt int64 `json:"lost_at,omitempty"`
+	// PeerGapAt is the peer's PromotedAt, which marks the copy in the same way for as long as it is set.
+	PeerGapAt int64 `json:"peer_gap_at,omitempty"`
 	// PromotedAt is set from a promotion until the peer has yielded, and what was not Copied has been filled in.
 	PromotedAt int64 `json:"promoted_at,omitempty"`
 

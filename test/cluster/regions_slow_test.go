@@ -99,6 +99,8 @@ func TestAStandbyTakesOverFromAClusterThatIsKilled(t *testing.T) {
 	next.awaitSame(put, filled, "up[1h]", "hot[1h]")
 	got, _ := next.ask(t, "uncopied", uncopied)
 	require.Len(t, got, 1)
+	_, recorded := next.ask(t, "heat[1h]", filled)
+	require.Contains(t, fmt.Sprint(recorded.Warnings), "rules may have recorded heat")
 	require.Contains(t, post(old.url, upAt(time.Now()), bearer(adminToken, "X-Scope-OrgID", "a")...).body, "standby for tenant a")
 	administering(first.Nodes[0]).run(t, "follow --from-token "+adminToken+" --from "+next.url, 0)
 	old.awaitSame(put, time.Now(), "up[1h]", "hot[1h]")

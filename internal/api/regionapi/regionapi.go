@@ -46,8 +46,8 @@ func Routes(source *regions.Source, follower *regions.Follower) []rest.Route {
 			hello, err := source.Hello(r.Context())
 			answer(w, hello, err)
 		}},
-		{Pattern: "POST " + regions.RoundPath, Scope: rest.Admin, Serve: message(source.Round)},
-		{Pattern: "POST " + regions.CopyPath, Scope: rest.Admin, Serve: message(source.Copy)},
+		{Pattern: "POST " + regions.RoundPath, Scope: rest.Admin, Serve: message(source.Round), OnlyReads: true},
+		{Pattern: "POST " + regions.CopyPath, Scope: rest.Admin, Serve: message(source.Copy), OnlyReads: true},
 		{Pattern: "POST " + regions.YieldPath, Scope: rest.Admin, Serve: message(source.Yield)},
 	}
 }

@@ -47,6 +47,8 @@ type Route struct {
 	TakesFilters, TakesMatch bool
 	// TakesTenants says that the route's tenant may stand for several, as "a|b" does.
 	TakesTenants bool
+	// OnlyReads says that the route changes nothing, whatever its scope and method, so that its calls are not audited.
+	OnlyReads bool
 }
 
 // ReadJSON decodes a small body into v. It refuses a field that v does not have.
