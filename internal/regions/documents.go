@@ -187,7 +187,7 @@ func (s *share) mirrorTenant(ctx context.Context, d *document) (*followed, error
 	}
 	here := groupsByName(c.RuleGroups(d.Tenant))
 	for _, g := range d.Groups {
-		if own := here[[2]string{g.Namespace, g.Name}]; own != nil && bytes.Equal(own.YAML, g.YAML) {
+		if own := here[[2]string{g.Namespace, g.Name}]; own != nil && own.YAML.Equal(g.YAML) {
 			continue
 		}
 		if err := s.change(ctx, catalog.RegionChange{Mirror: &catalog.Mirror{Group: copyOf(*g, now)}}); err != nil {
@@ -199,7 +199,7 @@ func (s *share) mirrorTenant(ctx context.Context, d *document) (*followed, error
 
 // copyOf returns a group that has the same windows under any ID.
 func copyOf(g catalog.RuleGroup, now time.Time) *catalog.RuleGroup {
-	if flow, err := rules.DecodeFlow(g.Flow); err == nil && g.Anchor == 0 && flow.Interval >= time.Millisecond {
+	if flow, err := rules.DecodeFlow(g.Flow.Bytes()); err == nil && g.Anchor == 0 && flow.Interval >= time.Millisecond {
 		g.Anchor = (&rules.Group{Interval: flow.Interval}).WindowFrom(g.Created, 1)
 	}
 	g.Exempt, g.UpdatedAt = true, max(g.UpdatedAt, now.Add(-longestReplay).UnixMilli())
