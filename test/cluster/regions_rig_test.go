@@ -183,8 +183,10 @@ func startFleet(t *testing.T, tokens map[string]string) *fleet {
 		})
 	}
 	senders.Go(func() {
-		for ; t.Context().Err() == nil; time.Sleep(200 * time.Millisecond) {
-			series := f.scrape()
+		// A machine that stalls makes points late, and leaves none out.
+		for at := time.Now(); t.Context().Err() == nil; at = at.Add(200 * time.Millisecond) {
+			time.Sleep(time.Until(at))
+			series := f.scrape(at)
 			for _, queue := range queues {
 				queue <- series
 			}
@@ -196,12 +198,12 @@ func startFleet(t *testing.T, tokens map[string]string) *fleet {
 	return f
 }
 
-func (f *fleet) scrape() (series []prompb.TimeSeries) {
+func (f *fleet) scrape(at time.Time) (series []prompb.TimeSeries) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, host := range fleetHosts {
 		if heat := map[bool]float64{true: 1}[f.hot[host]]; !f.dead[host] {
-			series = append(series, seriesAt(time.Now(), 1, "up", "host", host), seriesAt(time.Now(), heat, "hot", "host", host))
+			series = append(series, seriesAt(at, 1, "up", "host", host), seriesAt(at, heat, "hot", "host", host))
 		}
 	}
 	return series

@@ -87,7 +87,8 @@ func TestAStandbyTakesOverFromAClusterThatIsKilled(t *testing.T) {
 	hosts.set(hosts.hot, "d", true)
 	expect("firing Down_c", "firing Hot_d")
 	hosts.set(hosts.hot, "a", false)
-	expect("resolved Hot_a")
+	hosts.set(hosts.dead, "b", false)
+	expect("resolved Hot_a", "resolved Down_b")
 
 	// The old cluster returns, yields, fills the gap, and follows.
 	link.to.Store(first)
@@ -104,8 +105,6 @@ func TestAStandbyTakesOverFromAClusterThatIsKilled(t *testing.T) {
 	require.Contains(t, post(old.url, upAt(time.Now()), bearer(adminToken, "X-Scope-OrgID", "a")...).body, "standby for tenant a")
 	administering(first.Nodes[0]).run(t, "follow --from-token "+adminToken+" --from "+next.url, 0)
 	old.awaitSame(put, time.Now(), "up[1h]", "hot[1h]")
-	hosts.set(hosts.dead, "b", false)
-	expect("resolved Down_b")
 	require.Equal(t, []string{"firing Down_b", "firing Down_c", "firing Hot_a", "firing Hot_d", "resolved Down_b", "resolved Hot_a"}, pagesOf(hook))
 }
 
