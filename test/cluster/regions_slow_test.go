@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,7 +111,7 @@ func TestAStandbyTakesOverFromAClusterThatIsKilled(t *testing.T) {
 
 func TestAStandbyCatchesUpAfterACutThatOutlastsTheLog(t *testing.T) {
 	t.Parallel()
-	first, standby := startRegion(t, 3, 8, "--block-duration", "2s"), startRegion(t, 2, 4)
+	first, standby := startRegion(t, 3, 8, "--block-duration", "2s"), startRegion(t, 3, 4)
 	link := startSwitch(t, first)
 	from, to := account{t, startSwitch(t, first).URL, "a"}, account{t, standby.Nodes[1].URL, "a"}
 	from.must("PUT", "/admin/tenants/a", `{"partitions": 2, "lateness_seconds": 1, "retry_horizon_seconds": 2}`)
@@ -120,21 +121,37 @@ func TestAStandbyCatchesUpAfterACutThatOutlastsTheLog(t *testing.T) {
 		from.must("POST", fmt.Sprintf(`/api/v1/admin/tsdb/delete_series?match[]=load{host="%d"}`, host), "")
 		from.write(seriesAt(at, 2, "load", "host", fmt.Sprint(host)))
 	}
+	// Once the standby says so, it has all, and need not be asked again.
+	requireCopied := func() {
+		to.awaitCopied()
+		for now, i := time.Now(), 0; i < len(everything); i++ {
+			want, _ := from.ask(t, everything[i], now)
+			got, _ := to.ask(t, everything[i], now)
+			require.Equal(t, want, got, everything[i])
+		}
+	}
 	// The history, and then the taps.
 	writeEverything(from, time.Now())
+	tidy, tidied := account{t, from.url, "tidy"}, time.Now().Add(-time.Minute)
+	tidy.write(seriesAt(tidied, 1, "kept"), seriesAt(tidied, 1, "gone"))
 	from.must("PUT", "/api/v1/dashboards/old", `{"title": "Old", "panels": []}`)
 	administering(standby.Nodes[0]).run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0)
 	to.awaitCopied()
 	writeEverything(from, time.Now())
 	deleteSome(1)
 	to.awaitSame(from, time.Now(), everything...)
+	account{t, to.url, "tidy"}.awaitSame(tidy, tidied, "gone")
 
 	link.to.Store(nil)
 	time.Sleep(time.Second) // An answer may be under way.
 	writeEverything(from, time.Now())
 	deleteSome(2)
-	from.must("PUT", "/admin/tenants/a", `{"partitions": 8, "max_series": 5}`)
-	from.must("PUT", "/admin/tenants/a", `{"max_series": 1000}`)
+	// These are more than the catalog keeps for a standby, so the first is forgotten.
+	for _, metric := range []string{"gone", "other", "another"} {
+		tidy.must("POST", "/api/v1/admin/tsdb/delete_series", fmt.Sprintf(`match[]=%s{id!="%s"}`, metric, strings.Repeat("x", 24<<10)),
+			"Content-Type", "application/x-www-form-urlencoded")
+	}
+	from.must("PUT", "/admin/tenants/a", `{"partitions": 8}`)
 	from.must("PUT", "/api/v1/dashboards/new", `{"title": "New", "panels": []}`)
 	from.must("DELETE", "/api/v1/dashboards/old", "")
 	account{t, from.url, "newcomer"}.write(seriesAt(time.Now().Add(-time.Minute), 1, "up"))
@@ -160,25 +177,15 @@ func TestAStandbyCatchesUpAfterACutThatOutlastsTheLog(t *testing.T) {
 	})
 
 	link.to.Store(first)
-	to.awaitCopied()
-	// Once it says so, it has all, and need not be asked again.
-	for _, expr := range everything {
-		want, _ := from.ask(t, expr, cut)
-		got, _ := to.ask(t, expr, cut)
-		require.Equal(t, want, got, expr)
-	}
+	requireCopied()
+	account{t, to.url, "tidy"}.awaitSame(tidy, tidied, `{__name__=~"kept|gone"}`)
 	account{t, to.url, "newcomer"}.awaitSame(account{t, from.url, "newcomer"}, cut.Add(-time.Minute).Add(time.Second), "up")
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, from.call("GET", "/api/v1/dashboards", "").body, to.call("GET", "/api/v1/dashboards", "").body)
 	})
 
 	first.Nodes[1].Kill()
+	standby.Nodes[0].Kill()
 	writeEverything(from, time.Now())
-	to.awaitCopied()
-	now := time.Now()
-	for _, expr := range everything {
-		want, _ := from.ask(t, expr, now)
-		got, _ := to.ask(t, expr, now)
-		require.Equal(t, want, got, expr)
-	}
+	requireCopied()
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -84,8 +86,19 @@ func writeEverything(a account, at time.Time) {
 	for _, worker := range []int{1, 2, 1} {
 		a.export(order(worker, at))
 	}
+	latency := seriesAt(at, 0, "latency")
+	latency.Samples, latency.Histograms = nil, []prompb.Histogram{prompb.FromFloatHistogram(at.UnixMilli(), &histogram.FloatHistogram{
+		Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1, 2},
+	})}
+	a.write(latency)
+	a.must("POST", "/datadog/intake/", `{"internalHostname": "h", "host-tags": {"system": ["role:db"]}}`, "Content-Type", "application/json")
+	a.must("POST", "/datadog/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "queue", "host": "h", "points": [[%d, 50]]}]}`, at.Unix()),
+		"Content-Type", "application/json")
 	second := post(a.url, remoteWrite(seriesAt(at, -1, "load", "host", "0")), bearer(adminToken, "X-Scope-OrgID", a.id)...)
 	require.NotEqual(a.t, 2, second.status/100, "a second value for one time")
 }
 
-var everything = []string{`load[1d]`, `backfilled[1d]`, `paired[1d]`, `paired{__replica__="one"}[1d]`, `paired{__replica__="two"}[1d]`, `sum_over_time(orders[1d])`}
+var everything = []string{
+	`latency[1d]`, `queue{role="db"}[1d]`, `load[1d]`, `backfilled[1d]`, `paired[1d]`, `paired{__replica__="one"}[1d]`, `paired{__replica__="two"}[1d]`,
+	`sum_over_time(orders[1d])`,
+}
