@@ -189,7 +189,7 @@ func (f *Follower) greet(ctx context.Context, link catalog.Link) (hello Hello, _
 	case status == http.StatusNotFound, err == nil && hello.Cluster == 0:
 		return hello, refusef("%s is no Tidemark cluster, or one of a release before 0.5.0", link.URL)
 	case err != nil:
-		return hello, refusef("this node cannot follow %s: %v", link.URL, err)
+		return hello, refusef("this node cannot follow %s: %s", link.URL, explain(err))
 	}
 	return hello, nil
 }
@@ -312,3 +312,6 @@ func withoutPassword(address string) string {
 	}
 	return address
 }
+
+// explain words an error of package client for the flags of tidemark follow.
+func explain(err error) string { return strings.ReplaceAll(err.Error(), "--url", "--from") }

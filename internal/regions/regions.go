@@ -68,6 +68,8 @@ type Hello struct {
 
 // A scope is the tenants of one share that a standby follows.
 type scope struct {
+	// Standby is the ID of its cluster.
+	Standby uint64   `json:"standby"`
 	Share   int      `json:"share"`
 	All     bool     `json:"all,omitempty"`
 	Tenants []string `json:"tenants,omitempty"`

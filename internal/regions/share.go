@@ -117,6 +117,7 @@ func (s *share) nextRound() *round {
 	r := &round{due: map[string]*followed{}, whole: map[model.Partition]*tapped{}}
 	r.request = roundRequest{Cluster: s.id, Known: map[string]known{}, Common: s.commonSum}
 	r.request.Share, r.request.Cursors, r.request.States = s.number, s.cursors, s.cfg.Clock.Mono() >= s.statesAt
+	r.request.Standby = uint64(c.Cluster().ID)
 	if link := c.Link(); link != nil {
 		r.request.All = link.All
 		r.request.Tenants = slices.DeleteFunc(slices.Clone(link.Tenants), func(id string) bool { return catalog.ShareOf(id) != s.number })
@@ -156,7 +157,7 @@ func (p *peer) isCopy(t *tenant.Tenant) bool { return t.Region.Standby && t.Regi
 func (s *share) play(ctx context.Context, r *round) error {
 	messages, err := s.ask(ctx, RoundPath, answerPatience, &r.request, &r.answer)
 	if err != nil {
-		return fmt.Errorf("the cluster that is followed does not answer: %w", err)
+		return fmt.Errorf("the cluster that is followed does not answer: %s", explain(err))
 	}
 	// The cursors stay, so that no point is passed over for lack of its tenant's document.
 	if s.mirror(ctx, r); r.answer.More {

@@ -90,9 +90,15 @@ func (s *Source) trim(all bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for r, t := range s.taps {
-		if open, _ := s.cfg.Replicas.Get(r.ID()); t.trim(all || open != r) {
+		if open, _ := s.cfg.Replicas.Get(r.ID()); t.trim(awaitedFor, all || open != r) {
 			r.SetTap(nil)
 			delete(s.taps, r)
+		}
+	}
+	// The oldest points of any tap go first, so that those that are being read have room.
+	for age := awaitedFor; s.room.Load() < s.cfg.TapBytes/4 && age > tapTimeout; age -= age / 8 {
+		for _, t := range s.taps {
+			t.trim(age, false)
 		}
 	}
 	for id, r := range s.readings {

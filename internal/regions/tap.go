@@ -2,6 +2,7 @@ package regions
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,16 +16,18 @@ import (
 )
 
 const (
-	// keptFor is how long a tap keeps points, and how long it lasts without a reader.
-	keptFor      = 15 * time.Second
+	// awaitedFor is how long a tap keeps points for a reader that has not come back. One that is catching up must find all that
+	// was stored meanwhile, or it would only begin again.
+	awaitedFor   = 10 * time.Minute
 	segmentBytes = 32 << 10
 )
 
 // A tap keeps the points that one replica has lately stored. It names series by their serial numbers, so that the
 // replica's log need not wait for their labels.
 type tap struct {
-	id    uint64
-	clock clock.Clock
+	id       uint64
+	clock    clock.Clock
+	openedAt time.Duration
 	// room is what the node's taps may still take. Beyond that, a tap that grows drops its oldest points.
 	room *atomic.Int64
 
@@ -32,7 +35,7 @@ type tap struct {
 	// segments follow each other. Only the last grows, and end is the position after it.
 	segments []segment
 	end      uint64
-	readAt   time.Duration
+	readers  map[reader]lastRead
 	isClosed bool
 	scratch  []byte
 
@@ -47,13 +50,25 @@ type segment struct {
 	at      time.Duration
 }
 
+// A reader is one share of one standby.
+type reader struct {
+	cluster uint64
+	share   int
+}
+
+// A lastRead says from where a reader may read next, since it may not have got its last answer.
+type lastRead struct {
+	from uint64
+	at   time.Duration
+}
+
 type directory struct {
 	sync.Mutex
 	index.Directory
 }
 
 func newTap(c clock.Clock, room *atomic.Int64) *tap {
-	return &tap{id: rand.Uint64() | 1, clock: c, room: room, readAt: c.Mono()}
+	return &tap{id: rand.Uint64() | 1, clock: c, room: room, readers: map[reader]lastRead{}, openedAt: c.Mono()}
 }
 
 // Stored implements partition.Tap.
@@ -94,23 +109,29 @@ func (t *tap) dropOldest() {
 	t.segments[0], t.segments = segment{}, t.segments[1:]
 }
 
-// trim drops old points, or all if the tap is to close or has no reader. It reports whether it is closed.
-func (t *tap) trim(closes bool) bool {
+// trim drops the points that no reader needs, and those beyond some age. It reports whether the tap is closed, as it is once it has no reader.
+func (t *tap) trim(age time.Duration, closes bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := t.clock.Mono()
-	t.isClosed = t.isClosed || closes || now-t.readAt > keptFor
-	for len(t.segments) > 0 && (t.isClosed || (len(t.segments) > 1 && now-t.segments[1].at > keptFor)) {
+	now, needed := t.clock.Mono(), t.end
+	maps.DeleteFunc(t.readers, func(_ reader, last lastRead) bool { return now-last.at > awaitedFor })
+	for _, last := range t.readers {
+		// One that has lost its place gains nothing from the rest.
+		if len(t.segments) > 0 && last.from >= t.segments[0].from {
+			needed = min(needed, last.from)
+		}
+	}
+	t.isClosed = t.isClosed || closes || (len(t.readers) == 0 && now-t.openedAt > tapTimeout)
+	for len(t.segments) > 0 && (t.isClosed || (len(t.segments) > 1 && (t.segments[1].from <= needed || now-t.segments[1].at > age))) {
 		t.dropOldest()
 	}
 	return t.isClosed
 }
 
 // since returns the records from a position on, and the position after them. It reports false if some are gone.
-func (t *tap) since(from uint64) (records [][]byte, end uint64, ok bool) {
+func (t *tap) since(by reader, from uint64) (records [][]byte, end uint64, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.readAt = t.clock.Mono()
 	ok = from == t.end
 	for _, s := range t.segments {
 		if skipped := from - min(from, s.from); skipped < uint64(len(s.records)) {
@@ -118,6 +139,10 @@ func (t *tap) since(from uint64) (records [][]byte, end uint64, ok bool) {
 			records = append(records, slices.Clip(s.records[skipped:]))
 		}
 	}
+	if !ok {
+		from = t.end
+	}
+	t.readers[by] = lastRead{from, t.clock.Mono()}
 	return records, t.end, ok && !t.isClosed
 }
 
@@ -129,7 +154,7 @@ type labeller interface {
 // read adds a scope's points from a position on to a page, until that is full. It reports false if some are gone, or
 // their series have left memory. The caller must then go on from end.
 func (t *tap) read(from uint64, p model.Partition, sh labeller, of *scope, to *page) (next, end uint64, ok bool) {
-	all, end, ok := t.since(from)
+	all, end, ok := t.since(reader{of.Standby, of.Share}, from)
 	var labels model.Labels
 	for _, records := range all {
 		for r := codec.NewReader(records); ok && r.Len() > 0; {

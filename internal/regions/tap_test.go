@@ -47,8 +47,8 @@ func TestATapGivesEveryPointSinceACursorOrSaysThatItCannot(t *testing.T) {
 			switch random.IntN(12) {
 			case 0:
 				now.mono += time.Duration(random.IntN(5000)) * time.Millisecond
-				tapped.since(cursor)
-				tapped.trim(false)
+				tapped.since(reader{}, cursor)
+				tapped.trim(15*time.Second, false)
 			case 1:
 				oldest += (serials - oldest) / 8
 				ix.Remove(1, func(key seriestable.Key) bool { return key.Serial() <= oldest })
@@ -84,11 +84,32 @@ func TestATapGivesEveryPointSinceACursorOrSaysThatItCannot(t *testing.T) {
 			}
 			require.GreaterOrEqual(t, room.Load(), int64(0))
 		}
-		now.mono += 2 * keptFor
-		require.True(t, tapped.trim(false), "a tap without a reader closes")
+		now.mono += 2 * awaitedFor
+		require.True(t, tapped.trim(awaitedFor, false), "a tap without a reader closes")
 		require.EqualValues(t, allRoom, room.Load())
 	}
 	require.Greater(t, min(whole, lost), 100)
+}
+
+// With points kept for a fixed 15 s, a standby whose catching up took longer began again for ever.
+func TestATapKeepsPointsForItsSlowestReaderAndNoLonger(t *testing.T) {
+	now, room := new(steppedClock), new(atomic.Int64)
+	const allRoom = 100 * segmentBytes
+	room.Store(allRoom)
+	tapped, slow, fast := newTap(now, room), reader{share: 1}, reader{share: 2}
+	_, end, _ := tapped.since(slow, 0)
+	for range 300 {
+		now.mono += time.Second
+		tapped.Stored("a", []model.Series{{Points: make([]model.Point, 500)}}, []uint64{1})
+		_, end, _ = tapped.since(fast, end)
+		tapped.trim(awaitedFor, false)
+	}
+	_, _, ok := tapped.since(slow, 0)
+	require.True(t, ok)
+	tapped.since(slow, end)
+	tapped.since(fast, end)
+	tapped.trim(awaitedFor, false)
+	require.EqualValues(t, allRoom-segmentBytes, room.Load())
 }
 
 func TestAPageKeepsTheFirstOfTwoValuesAndEveryTally(t *testing.T) {
