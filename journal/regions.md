@@ -29,16 +29,55 @@ Each followed tenant has two times at the standby. *As of* is a time on the firs
 
 **The standby pulls,** through one URL, and the first cluster waits for nobody. Tenants are hashed into a few *shares*. The leader of one of the standby's partitions runs each share, in rounds of a second. One loop does all that concerns a tenant, so nothing needs a lock or an order across nodes.
 
-**Points.** A replica that is asked gets a *tap*: it keeps in memory, for some seconds, the points that it applies. Without a reader the tap goes, and a write pays one atomic load. Labels are looked up when the tap is read. The standby writes the series as they were stored, with the halves of pairs apart and deltas as tallies. Storing is idempotent for all of those, so anything may be copied twice. A share reads all partitions, and so knows nothing of how tenants are placed or widened.
+**Points.** A replica that is asked gets a *tap*: it keeps in memory the points that it applies. Without a reader the tap goes, and a write pays one atomic load. Labels are looked up when the tap is read. The standby writes the series as they were stored, with the halves of pairs apart and deltas as tallies. Storing is idempotent for all of those, so anything may be copied twice. A share taps all partitions, so a tenant that widens needs no step of its own.
 
 **Catching up** is the same for a first copy, a cut, a failover on either side and a tap that has overflowed. The replica catches up with its leader and opens a new tap. It then says how far back the tenant's writes since *as of* have reached, which shards know already for the cache of results, and sends all points from there on, from the head or from blocks. The log is never read, so its trimming does not matter.
 
 **Deletions.** A partition of the standby mixes series from many of the first cluster's, so a deletion has no place in the order of its writes. The catalog of a followed cluster lists each tenant's latest deletions. The standby reads all taps beyond the end of one, deletes the same, and copies again what the selectors still match. *As of* stands still meanwhile. If the list has overflowed, it does that for all of the tenant's series.
 
-**Settings, tokens, rules and the pager's configuration** go as one document for each tenant whenever its sum changes, and replace the standby's in one change of the catalog. **Alerts, open pages, silences, the notification log and dashboards** are read every few seconds, before the round's points, and replace the standby's after them.
+**Settings, tokens, rules and the pager's configuration** go as one document for each tenant whenever its sum changes, and replace the standby's in one change of the catalog. **Alerts, open pages, silences, the notification log and dashboards** are read every third round, before its points, and replace the standby's after them.
 
 **Promotion** is one change of the catalog, and needs nothing from the first cluster. Rules go on from the copied state. They wait for the senders as a [restored tenant's](restored-tokens.md) do, and the time from *through* on is a hole in which no alert starts for lack of points. Answers over it are marked until it is filled or `loss_accepted_until` covers it, and deletions wait as in an [open recovery](open-recoveries.md). Unlike there, recording rules do not wait: alerts on recorded series would be silent for as long as the region is gone.
 
 **The old cluster** is asked, for as long as it takes, to *yield*. Its tenants then become a standby's without a source. The new cluster goes on copying points until the old one has been still for a while, and takes the mark away. `follow` at the old cluster then copies from the time of the split.
 
 While both are up and cut apart, both page. Nothing can prevent that without a third party, and a page twice is better than none.
+
+## What the second reader changed
+
+| Objection | Answer |
+|---|---|
+| A replica that is cut off has an empty tap, and looks caught up | *As of* is the time of the latest tick that the replica has applied, so it stands still there. After three seconds another replica is asked. That spares a read index for each partition in each round |
+| One partition without a majority should not stop tenants that do not use it | Progress is by tenant. A share names its 256 slowest, and has one time for the rest |
+| The first cluster's marks must be copied too | Rejections, former retentions, samplings and recoveries are in the document |
+| A wiped cluster at the same URL must not empty the standby | Each request names the cluster's ID. A tenant is deleted only if that catalog has a later generation of its name, and never for its absence |
+| The standby's limits must not drop copied points | They bypass the intake |
+
+## What we had not foreseen
+
+- **The preferred half of a pair follows from the cluster's seed.** A restore may prefer the other, and a standby would have answered differently for half of all tenants. A copy now hashes its series with its original's seed, for good.
+- **A restored tenant has no alerts, and a promoted one has.** The hole after a restore dropped every breach that lacking points could start, which would have resolved an open `absent` alert and paged it again. An alert that came with the tenant now lasts through the hole. So one that really ends there is resolved up to a retry horizon late.
+- **Two clusters could both yield,** if the old one was promoted again while a request to yield was on its way. Each promotion raises a term, and a tenant yields only to a higher one.
+- **A tap that kept 15 s never let the stand-in catch up.** Catching up reads at least a minute, which took about 25 s. By then the tap had moved on, and it began again, at a lag of 20 to 33 s. No small test showed that. A tap now keeps what its slowest reader lacks, within a 32nd of the node's memory.
+
+## Lag and cost
+
+The stand-in: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second, on six nodes with 512 partitions. The standby had three nodes and 64 partitions, behind a proxy that added 80 ms to each round trip. All shared 14 cores of a crowded machine. In one run, following was stopped and begun three times, and each figure is from 15 s. The lag is `lag_seconds`, asked ten times a second.
+
+| | First cluster's cores without, and with | More | Standby's cores | Lag p50, s | p99 |
+|---|---|---|---|---|---|
+| 1 | 2.94, 3.05 | 4% | 1.33 | 1.7 | 2.2 |
+| 2 | 2.74, 3.67 | 34% | 1.56 | 1.9 | 5.5 |
+| 3 | 3.42, 3.73 | 9% | 1.76 | 1.9 | 2.4 |
+| Aim | | under 15% | | | under 5 |
+
+So two of three met both aims, and the means differ by 15%. The machine's noise is as large as the effect. In one node's profile during the first, serving the taps was 7% of its time, of which half was looking up labels. In the second and third "without", taps were still open and being written. The run was ended before the benchmark could judge its pages.
+
+The first copy, of about three minutes of points, took 80 s. **Catching up after a stop of 17 s took 55 s,** since a new reader has no cursor and reads a minute more than it lacks. A share whose leader changes pays that too. Cursors in the catalog would spare it.
+
+## What is left
+
+- **Moving a tenant is not built.** Following and promoting a tenant while both clusters are up comes close: the old one yields within a second, and the gap is filled about 15 s later. A move would yield first and promote last, so that there is no gap and no second page, and the old cluster would have to pass on writes and queries.
+- What rules record from the gap is not evaluated again once that is filled. Answers warn of it.
+- A yield does not bind the old cluster's nodes that are cut off from its catalog.
+- No test promotes with an outside Alertmanager, and none has run on more than one machine.
