@@ -158,6 +158,7 @@
 - [Which kinds of query still lose to the peer?](reads-by-kind.md)
 - [Recording a loss must not cost tenants times history](recording-losses.md)
 - [A refusal must bring the data back](refusing.md)
+- [A standby cluster that can take over](regions.md)
 - [Regular expressions, and other long work on few series](regular-expressions.md)
 - [Who learns that series were rejected?](rejected-series.md)
 - [A point that comes twice is dropped when it is read](repeated-points.md)
