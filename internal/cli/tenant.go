@@ -51,7 +51,7 @@ func tenantCommand(c *invocation) *cobra.Command {
 		action("list", "List the tenants, the largest first", 0, 0, list),
 		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones",
 			0, 1, show),
-		action("usage", "Show what each tenant has used since it was created", 0, 0, c.listUsage),
+		usageCommand(c),
 		set,
 		deleteTenantCommand(c),
 		action("reject [METRIC]", "Answer 400 to a metric's new series, or to all beyond max_series, so that their senders move on; those series are lost",

@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 )
 
-func (c *invocation) listUsage([]string) error {
+func (c *invocation) listUsage() error {
 	path := "/admin/usage"
 	if c.tenantFlag {
 		path += "?prefix=" + url.QueryEscape(c.cluster.Tenant)

@@ -97,6 +97,8 @@ type Config struct {
 	Guard *crashguard.Guard
 	// AccountChildren is told of each change in the bytes that the engine's child processes may hold.
 	AccountChildren func(bytes int64)
+	// Spent is as in scan.Config. It is also told of the sandboxes' time.
+	Spent func(tenant string, background bool, points int64, busy time.Duration)
 	// Weights is as in probe.Config.
 	Weights func() map[rpc.NodeID]float64
 }
@@ -156,7 +158,7 @@ func New(cfg Config) *Engine {
 	})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
-		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows,
+		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows, Spent: cfg.Spent,
 		Standing: e.standing, WorthStanding: func(points, values int64) bool { return e.worthStanding(points, values) }, Stood: e.metrics.stood.Inc,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)

@@ -229,6 +229,9 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *promengine.Query, data 
 			return err
 		})
 		giveBack()
+		if r.cfg.Spent != nil {
+			r.cfg.Spent(r.id, r.options.Background, 0, used)
+		}
 		r.metrics.sandboxed.WithLabelValues(sandboxOutcome(err)).Inc()
 		if err == nil {
 			return reply.Decode(r.lease.Grow)

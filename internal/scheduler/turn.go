@@ -34,7 +34,7 @@ type Job struct {
 	share     float64 // of the node's series
 	early     bool    // see LimitToEarlyPasses
 
-	served, expected, waited atomic.Int64 // nanoseconds
+	served, charged, expected, waited atomic.Int64 // nanoseconds
 }
 
 // NewJob returns a Job.
@@ -64,6 +64,9 @@ func (j *Job) Expect(turns int) { j.expected.Store(j.served.Load() + int64(turns
 func (j *Job) Times() (served, waited time.Duration) {
 	return time.Duration(j.served.Load()), time.Duration(j.waited.Load())
 }
+
+// Charged is how long the job's turns have taken, without most of the time for which their threads were off the processor.
+func (j *Job) Charged() time.Duration { return time.Duration(j.charged.Load()) }
 
 func (j *Job) size() time.Duration { return time.Duration(max(j.served.Load(), j.expected.Load())) }
 
@@ -148,6 +151,7 @@ func (t *Turn) finish() (correction time.Duration) {
 		t.stopwatch = nil
 	}
 	t.job.served.Add(int64(served))
+	t.job.charged.Add(int64(charged))
 	if t.job.early {
 		t.share.settle(charged - turnLength)
 	}

@@ -27,6 +27,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		SureTime:        n.sureTime,
 		Ago:             n.time.Ago,
 		Selected:        n.watchSelectors(),
+		Spent:           n.meter.AddWork,
 		Guard:           n.guard,
 		Weights:         n.host.Weights,
 		ClusterVersion:  n.clusterVersion,

@@ -4,10 +4,14 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"time"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/remote"
@@ -28,8 +32,26 @@ func (n *node) assembleUsage() {
 			}
 			return ids
 		},
+		Time: n.time, WritesV10: func() bool { return n.clusterVersion().WritesV10() },
 	})
-	n.tasks = append(n.tasks, n.meter.Run)
+	n.tasks = append(n.tasks, n.meter.Run, n.sampleSeries)
+}
+
+// sampleSeries has one node poll all tenants' active series every five minutes. The partitions' leaders take turns, so
+// one that is missing costs only its own sample.
+func (n *node) sampleSeries(ctx context.Context) error {
+	const every, lookEvery = 5 * time.Minute, 20 * time.Second
+	var sampled int64
+	for clock.Sleep(ctx, lookEvery) {
+		turn := n.time.Now().UnixMilli() / every.Milliseconds()
+		r, ok := n.replicas.Get(model.Partition(turn % int64(n.catalog.Cluster().Partitions)))
+		if ok && turn != sampled && r.Status().Leading && !n.clusterVersion().WritesV10() {
+			sampled = turn
+			found := statuspoll.Poll(ctx, n.network, n.catalog.Members(), statuspoll.Request{AllTenants: true})
+			adminapi.NoteSeries(n.meter, n.catalog.Tenants(), found.Groups())
+		}
+	}
+	return nil
 }
 
 // A meteredIntake counts each write towards its tenant's usage, but for a restore's.

@@ -46,6 +46,7 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 	for scope := range only {
 		only[scope] = issue(t, base, "a", scope).Token
 	}
+	billing := issue(t, base, "", "usage").Token
 	routes := decode[map[string]string](t, call("GET", base+"/admin/routes", "", bearer(adminToken)...))
 	require.Contains(t, routes, "POST /api/v1/write")
 	for pattern, need := range routes {
@@ -55,7 +56,9 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 			require.NotRegexp(t, "^/(api|admin|prometheus|debug|metrics)", path)
 			continue
 		}
-		if regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
+		if strings.HasPrefix(pattern, "GET /admin/usage") {
+			require.Equal(t, "usage", need, pattern)
+		} else if regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
 			require.Equal(t, "admin", need, pattern)
 		}
 		paths := []string{regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")}
@@ -66,6 +69,7 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 			status := func(headers ...string) int { return call(method, base+path, "", headers...).status }
 			assert.Equal(t, http.StatusUnauthorized, status(), pattern)
 			assert.Equal(t, http.StatusUnauthorized, status(bearer(only["read"]+"x")...), pattern)
+			assert.Equal(t, need != "usage", status(bearer(billing)...) == http.StatusForbidden, "%s with usage", pattern)
 			for scope, token := range only {
 				assert.Equal(t, scope != need, status(bearer(token)...) == http.StatusForbidden, "%s with %s", pattern, scope)
 				assert.Equal(t, http.StatusForbidden, status(bearer(token, "X-Scope-OrgID", "b")...), pattern)

@@ -31,6 +31,7 @@ import { ManagePage } from "./pages/manage";
 import { QueriesPage } from "./pages/queries";
 import { tenantPages } from "./pages/tabs";
 import { TenantPage } from "./pages/tenant";
+import { ClusterTabs, TenantsPage, clusterPages } from "./pages/tenants";
 import { Empty } from "./parts";
 import { Scopes } from "./rights";
 import { ProviderSignIn, finishSignIn } from "./signin";
@@ -49,6 +50,7 @@ const pages: Record<string, string> = {
 
 /** The item of the navigation that this page belongs to. */
 function section() {
+  if (location.pathname in clusterPages) return "/cluster";
   if (location.pathname in tenantPages) return "/tenant";
   return location.pathname in alertingPages || location.pathname === "/rule" ? "/alerts" : location.pathname;
 }
@@ -73,6 +75,8 @@ function Frame() {
   const implied = token.get() && !tenantID() && tenant.value?.id;
   useEffect(() => void (implied && go(here({ tenant: implied }), "replaceState")), [implied]);
   const denial = [401, 403].includes(watermark.failure?.status ?? 0) ? watermark.failure : undefined;
+  // A token with the scope usage may read no tenant.
+  const mayOnlyRank = denial?.status === 403 && location.pathname === "/tenants";
   const scopes = useGet<{ scopes: string[] }>("/api/v1/status/caller", 60).value?.scopes;
   const isNew = tenant.failure?.status === 404 || tenant.value?.usage.rules === 0;
   const isOffered = (to: string) => to === section() || to !== "/start" || isNew;
@@ -102,8 +106,8 @@ function Frame() {
         <ThemeSwitch />
       </header>
       <main class="stack">
-        {denial && <SignIn denial={denial} />}
-        {(!denial || hasUnsavedChanges()) && <Page watermark={watermark} tenant={tenant} />}
+        {denial && !mayOnlyRank && <SignIn denial={denial} />}
+        {(!denial || mayOnlyRank || hasUnsavedChanges()) && <Page watermark={watermark} tenant={tenant} />}
       </main>
     </Scopes.Provider>
   );
@@ -122,7 +126,14 @@ function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<
     case "/receivers":
       return <Receivers />;
     case "/cluster":
-      return <Cluster tenant={tenant.value} />;
+      return (
+        <>
+          <ClusterTabs />
+          <Cluster tenant={tenant.value} />
+        </>
+      );
+    case "/tenants":
+      return <TenantsPage />;
     case "/tenant":
       return <TenantPage live={tenant} watermark={watermark.value} />;
     case "/manage":

@@ -22,7 +22,7 @@ func (a *Authorizer) showRights(w http.ResponseWriter, r *http.Request, id strin
 	}
 	scopes := slices.Clone(caller.token.Scopes)
 	if slices.Contains(scopes, string(rest.Admin)) {
-		for _, scope := range append(rest.TenantScopes(), rest.Metrics) {
+		for _, scope := range append(rest.TenantScopes(), rest.ClusterScopes()...) {
 			scopes = append(scopes, string(scope))
 		}
 	}

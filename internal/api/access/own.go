@@ -51,8 +51,8 @@ func (a *Authorizer) checkRights(r *http.Request, owner string, token catalog.To
 	if token.Tenant != owner {
 		return fmt.Errorf("tenant must be %s, or left out", owner)
 	}
-	if slices.Contains(token.Scopes, string(rest.Admin)) || slices.Contains(token.Scopes, string(rest.Metrics)) {
-		return errors.New("scopes: admin and metrics are for the whole cluster, and only POST /admin/tokens grants them")
+	if slices.ContainsFunc(token.Scopes, func(scope string) bool { return slices.Contains(rest.ClusterScopes(), rest.Scope(scope)) }) {
+		return errors.New("scopes: admin, metrics and usage are for the whole cluster, and only POST /admin/tokens grants them")
 	}
 	caller := tenant.CallerOf(r.Context())
 	if caller == nil || caller.Token == "" {

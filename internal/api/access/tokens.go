@@ -193,7 +193,7 @@ func (g Grant) check() error {
 	if err := g.checkSelector(); err != nil {
 		return err
 	}
-	for _, scope := range []rest.Scope{rest.Admin, rest.Metrics} {
+	for _, scope := range rest.ClusterScopes() {
 		if !slices.Contains(g.Scopes, string(scope)) {
 			continue
 		}
@@ -203,11 +203,11 @@ func (g Grant) check() error {
 		return nil
 	}
 	if len(g.Scopes) == 0 {
-		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics or admin")
+		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics, usage or admin")
 	}
 	for _, scope := range g.Scopes {
 		if !slices.Contains(rest.TenantScopes(), rest.Scope(scope)) {
-			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics and admin", scope)
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics, usage and admin", scope)
 		}
 	}
 	return tenant.CheckID(g.Tenant)

@@ -30,11 +30,15 @@ const (
 	Dashboards Scope = "dashboards"
 	Manage     Scope = "manage"
 	Metrics    Scope = "metrics"
+	Usage      Scope = "usage"
 	Admin      Scope = "admin"
 )
 
 // TenantScopes returns those that concern one tenant.
 func TenantScopes() []Scope { return []Scope{Write, Read, Rules, Dashboards, Delete, Manage} }
+
+// ClusterScopes returns the others that a token may have, each alone.
+func ClusterScopes() []Scope { return []Scope{Admin, Metrics, Usage} }
 
 // Route is one endpoint.
 type Route struct {

@@ -58,7 +58,8 @@ func routes(files fs.FS) []rest.Route {
 	// The pages are named one by one, so that a mistyped call of the API gets 404 and not HTML.
 	for _, path := range []string{
 		"/{$}", "/graph", "/dashboards", "/alerts", "/rule", "/silences", "/receivers", "/cluster", "/tenant",
-		"/manage", "/history", "/queries", "/cost", "/budgets", "/start", "/hosts", "/signed-in",
+		"/manage", "/history", "/queries", "/cost", "/budgets", "/start", "/hosts", "/tenants",
+		"/signed-in",
 	} {
 		all = append(all, rest.Route{Pattern: "GET " + path, Scope: rest.Public, Serve: page})
 	}

@@ -44,6 +44,13 @@ type Config struct {
 	Local      remote.Local[Replica]
 	// Nodes lists the members that may have counts to report.
 	Nodes func() []rpc.NodeID
+	Time  interface {
+		Now() time.Time
+		// Ago returns the latest time that is surely so old, or a negative one if that is not known.
+		Ago(time.Duration) int64
+	}
+	// WritesV10 says that reports may have no hours yet.
+	WritesV10 func() bool
 }
 
 // A Meter counts on behalf of one node, and reads the cluster's totals. It is safe for concurrent use.
@@ -60,6 +67,7 @@ type pending struct {
 	// sent is a report that may not have been applied. It is sent again, unchanged, before any other.
 	sent     *usagepb.Report
 	sequence uint64
+	hourly   pendingFigures
 }
 
 type account struct {
@@ -129,7 +137,7 @@ func (m *Meter) Flush(ctx context.Context) {
 func (m *Meter) report(ctx context.Context, partition model.Partition) {
 	p := &m.pending[partition]
 	for {
-		report, isNew := p.next(m.id)
+		report, isNew := m.next(p)
 		if report == nil {
 			return
 		}
@@ -144,18 +152,21 @@ func (m *Meter) report(ctx context.Context, partition model.Partition) {
 }
 
 // next returns the report that is to be sent, or nil.
-func (p *pending) next(meter uint64) (report *usagepb.Report, isNew bool) {
+func (m *Meter) next(p *pending) (report *usagepb.Report, isNew bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sent != nil || len(p.counts) == 0 {
+	if p.sent != nil {
 		return p.sent, false
 	}
-	p.sequence++
-	p.sent = &usagepb.Report{Id: &usagepb.ReportID{Meter: meter, Sequence: p.sequence}}
+	report = &usagepb.Report{Id: &usagepb.ReportID{Meter: m.id, Sequence: p.sequence + 1}}
 	for key, c := range p.counts {
-		p.sent.Counts = append(p.sent.Counts, c.message(key.tenant, key.generation))
+		report.Counts = append(report.Counts, c.message(key.tenant, key.generation))
 	}
 	clear(p.counts)
+	if m.date(report, p.hourly.take()); len(report.Counts) == 0 {
+		return nil, false
+	}
+	p.sent, p.sequence = report, p.sequence+1
 	return p.sent, true
 }
 
@@ -176,31 +187,39 @@ func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string
 
 // Reported is Totals without what the nodes have counted since their last reports, and so asks only the tenants' partitions.
 func (m *Meter) Reported(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
+	totals := map[string]Counts{}
+	m.askAll(ctx, tenants, nil, func(ids []string, answer []byte) {
+		if store := new(Store); store.Restore(answer) == nil {
+			for _, id := range ids {
+				totals[id] = store.totals[id]
+			}
+		}
+	})
+	return totals
+}
+
+// askAll passes on the answer of each partition that keeps some of the tenants, one at a time, with their names.
+func (m *Meter) askAll(ctx context.Context, tenants []*tenant.Tenant, hours *usagepb.Range, take func(ids []string, answer []byte)) {
 	byPartition := map[model.Partition][]string{}
 	for _, t := range tenants {
 		byPartition[t.Layout.First()] = append(byPartition[t.Layout.First()], t.ID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	totals := map[string]Counts{}
 	var mu sync.Mutex
 	var all errgroup.Group
 	all.SetLimit(maxConcurrentCalls)
 	for p, ids := range byPartition {
 		all.Go(func() error {
-			var store Store
-			if snapshot, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(p)}); ok && store.Restore(snapshot) == nil {
+			if answer, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(p), Range: hours}); ok {
 				mu.Lock()
 				defer mu.Unlock()
-				for _, id := range ids {
-					totals[id] = store.totals[id]
-				}
+				take(ids, answer)
 			}
 			return nil
 		})
 	}
 	_ = all.Wait() // None fails.
-	return totals
 }
 
 func (m *Meter) flushAllNodes(ctx context.Context) {
@@ -227,7 +246,10 @@ func (m *Meter) servePartition(ctx context.Context, request *usagepb.Request) ([
 		if err != nil {
 			return nil, err
 		}
-		return r.Usage().Snapshot(), nil
+		if hours := request.Range; hours != nil {
+			return proto.Marshal(r.Usage().between(Hour(hours.From), Hour(hours.To)))
+		}
+		return r.Usage().encode(false), nil
 	}
 	r, err := m.cfg.Local.Replica(p)
 	if err != nil {

@@ -1,10 +1,11 @@
-// Package usage counts what each tenant has used, in totals that one can bill from.
+// Package usage counts what each tenant has used, in totals and by the hour, so that one can bill from it.
 //
 // Each node's [Meter] counts the requests that it has answered, and twice a minute adds them to the [Store] of the
 // tenant's first partition, through that partition's log. So the totals outlast any restart, and the loss of a node.
 //
 // Invariants:
 //   - A total that has been read never goes down, until its tenant is deleted.
+//   - The figures of an hour do not change once a report of a later one has been applied, but for being merged into their day.
 //   - No request is counted twice, however often its report is sent.
 //   - A node that crashes loses only what it had not yet reported.
 //
@@ -68,6 +69,8 @@ type Store struct {
 	mu      sync.Mutex
 	totals  map[string]Counts
 	applied []*usagepb.ReportID // the most recent last
+	// histories have the same by the hour, and more.
+	histories histories
 }
 
 // CheckEntry returns an error if Apply could not decode an entry.
@@ -90,8 +93,10 @@ func (s *Store) Apply(entry []byte, deleted map[string]uint64) error {
 		s.applied = slices.Delete(s.applied, i, i+1)
 	}
 	s.applied = append(s.applied[max(0, len(s.applied)+1-maxMeters):], id)
+	s.histories.advance(&report, s.totals)
 	for _, c := range report.Counts {
 		if c.Generation >= deleted[c.Tenant] {
+			s.histories.add(c.Tenant, figuresOf(c))
 			s.add(c)
 		}
 	}
@@ -117,15 +122,21 @@ func (s *Store) DeleteTenant(id string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.totals, id)
+	delete(s.histories.of, id)
 }
 
 // Snapshot returns what Restore takes.
-func (s *Store) Snapshot() []byte {
+func (s *Store) Snapshot() []byte { return s.encode(true) }
+
+func (s *Store) encode(withHistories bool) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	totals := &usagepb.Totals{Applied: s.applied}
 	for _, id := range slices.Sorted(maps.Keys(s.totals)) {
 		totals.Counts = append(totals.Counts, s.totals[id].message(id, 0))
+	}
+	if withHistories {
+		s.histories.save(totals)
 	}
 	snapshot, _ := proto.Marshal(totals) // Its strings were decoded, so they are valid.
 	return snapshot
@@ -143,5 +154,5 @@ func (s *Store) Restore(snapshot []byte) error {
 	for _, c := range totals.Counts {
 		s.add(c)
 	}
-	return nil
+	return s.histories.restore(&totals)
 }

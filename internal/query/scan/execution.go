@@ -77,6 +77,9 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
+	if x.cfg.Spent != nil {
+		x.cfg.Spent(x.Request.Tenant, x.Background, x.points.Load(), x.job.Charged())
+	}
 	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
 		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy}
 }

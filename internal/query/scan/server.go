@@ -59,6 +59,8 @@ type Config struct {
 	Standing      *resultcache.Cache[*Standing]
 	WorthStanding func(points, values int64) bool
 	Stood         func()
+	// Spent, if set, is told of the points and the processor time of each piece of work on this node.
+	Spent func(tenant string, background bool, points int64, busy time.Duration)
 	// Guard, if set, runs the requests of other nodes' rules. Those of Self are part of work that it knows already.
 	Guard *crashguard.Guard
 	Self  rpc.NodeID

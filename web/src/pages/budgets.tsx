@@ -123,7 +123,7 @@ function Values({ standing: s, title, children }: Titled & { standing: Standing 
             A partition did not answer, or the label has too many values.
           </Notice>
         )}
-        <table class="listing">
+        <table>
           <tbody>
             {s.fullest.map(({ value, series, limit }) => (
               <tr key={value}>

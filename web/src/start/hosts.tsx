@@ -125,7 +125,7 @@ const NoHosts = ({ filtered }: { filtered: boolean }) =>
 
 const List = ({ hosts, at, retire }: { hosts: Host[]; at: number; retire?: (hosts: Host[]) => void }) => (
   <section class="panel">
-    <table class="listing hosts">
+    <table class="hosts">
       <thead>
         <tr>
           <th>State</th>

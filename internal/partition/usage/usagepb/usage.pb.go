@@ -35,8 +35,14 @@ type Counts struct {
 	DroppedPoints  uint64 `protobuf:"varint,7,opt,name=dropped_points,json=droppedPoints,proto3" json:"dropped_points,omitempty"`
 	RejectedPoints uint64 `protobuf:"varint,8,opt,name=rejected_points,json=rejectedPoints,proto3" json:"rejected_points,omitempty"`
 	SkippedStrings uint64 `protobuf:"varint,20,opt,name=skipped_strings,json=skippedStrings,proto3" json:"skipped_strings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only a Report with an hour has these. The hour keeps the largest active_series.
+	ActiveSeries     uint64 `protobuf:"varint,9,opt,name=active_series,json=activeSeries,proto3" json:"active_series,omitempty"`
+	PointsRead       uint64 `protobuf:"varint,10,opt,name=points_read,json=pointsRead,proto3" json:"points_read,omitempty"`
+	Microseconds     uint64 `protobuf:"varint,11,opt,name=microseconds,proto3" json:"microseconds,omitempty"`
+	RulePointsRead   uint64 `protobuf:"varint,12,opt,name=rule_points_read,json=rulePointsRead,proto3" json:"rule_points_read,omitempty"`
+	RuleMicroseconds uint64 `protobuf:"varint,13,opt,name=rule_microseconds,json=ruleMicroseconds,proto3" json:"rule_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Counts) Reset() {
@@ -132,6 +138,41 @@ func (x *Counts) GetSkippedStrings() uint64 {
 	return 0
 }
 
+func (x *Counts) GetActiveSeries() uint64 {
+	if x != nil {
+		return x.ActiveSeries
+	}
+	return 0
+}
+
+func (x *Counts) GetPointsRead() uint64 {
+	if x != nil {
+		return x.PointsRead
+	}
+	return 0
+}
+
+func (x *Counts) GetMicroseconds() uint64 {
+	if x != nil {
+		return x.Microseconds
+	}
+	return 0
+}
+
+func (x *Counts) GetRulePointsRead() uint64 {
+	if x != nil {
+		return x.RulePointsRead
+	}
+	return 0
+}
+
+func (x *Counts) GetRuleMicroseconds() uint64 {
+	if x != nil {
+		return x.RuleMicroseconds
+	}
+	return 0
+}
+
 // A ReportID names one report of one run of a node.
 type ReportID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,9 +230,13 @@ func (x *ReportID) GetSequence() uint64 {
 
 // A Report is an entry of a partition's log. It adds to the totals, unless it or a later one of its meter has done so.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *ReportID              `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Counts        []*Counts              `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *ReportID              `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Counts []*Counts              `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	// From cluster version 11, in hours since 1970: when it was made, and before when rows are to be merged into days, or dropped.
+	Hour          uint64 `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	MergeBefore   uint64 `protobuf:"varint,4,opt,name=merge_before,json=mergeBefore,proto3" json:"merge_before,omitempty"`
+	ForgetBefore  uint64 `protobuf:"varint,5,opt,name=forget_before,json=forgetBefore,proto3" json:"forget_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,13 +285,38 @@ func (x *Report) GetCounts() []*Counts {
 	return nil
 }
 
+func (x *Report) GetHour() uint64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Report) GetMergeBefore() uint64 {
+	if x != nil {
+		return x.MergeBefore
+	}
+	return 0
+}
+
+func (x *Report) GetForgetBefore() uint64 {
+	if x != nil {
+		return x.ForgetBefore
+	}
+	return 0
+}
+
 // Totals is the part of a partition's snapshot that holds its usage.
 type Totals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by tenant.
 	Counts []*Counts `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty"`
 	// Each meter's last report, the most recent last.
-	Applied       []*ReportID `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
+	Applied []*ReportID `protobuf:"bytes,2,rep,name=applied,proto3" json:"applied,omitempty"`
+	// These are absent until a Report with an hour has been applied. The histories are sorted by tenant.
+	Hour          uint64     `protobuf:"varint,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	MergedBefore  uint64     `protobuf:"varint,4,opt,name=merged_before,json=mergedBefore,proto3" json:"merged_before,omitempty"`
+	Histories     []*History `protobuf:"bytes,5,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,18 +365,157 @@ func (x *Totals) GetApplied() []*ReportID {
 	return nil
 }
 
+func (x *Totals) GetHour() uint64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Totals) GetMergedBefore() uint64 {
+	if x != nil {
+		return x.MergedBefore
+	}
+	return 0
+}
+
+func (x *Totals) GetHistories() []*History {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+// A History is one tenant's usage by the hour, and further back by the day.
+type History struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// See docs/formats/usage.md.
+	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Before this hour the tenant has used more than the rows have.
+	ShortBefore   uint64 `protobuf:"varint,3,opt,name=short_before,json=shortBefore,proto3" json:"short_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_partition_usage_usagepb_usage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *History) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *History) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *History) GetShortBefore() uint64 {
+	if x != nil {
+		return x.ShortBefore
+	}
+	return 0
+}
+
+// A Range is of hours since 1970, without the last.
+type Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_internal_partition_usage_usagepb_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Range) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Range) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // A Request asks a replica to propose a report or, without one, for the partition's Totals.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Report        *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Report    *Report                `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// From cluster version 11, asks instead for Totals with only histories, each of one row that sums up the range.
+	Range         *Range `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[4]
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +527,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[4]
+	mi := &file_internal_partition_usage_usagepb_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +540,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_partition_usage_usagepb_usage_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_usage_usagepb_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetPartition() uint32 {
@@ -348,11 +557,18 @@ func (x *Request) GetReport() *Report {
 	return nil
 }
 
+func (x *Request) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
 var File_internal_partition_usage_usagepb_usage_proto protoreflect.FileDescriptor
 
 const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\n" +
-	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\xaa\x02\n" +
+	",internal/partition/usage/usagepb/usage.proto\x12\x0etidemark.usage\"\xeb\x03\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -364,19 +580,40 @@ const file_internal_partition_usage_usagepb_usage_proto_rawDesc = "" +
 	"\aqueries\x18\x06 \x01(\x04R\aqueries\x12%\n" +
 	"\x0edropped_points\x18\a \x01(\x04R\rdroppedPoints\x12'\n" +
 	"\x0frejected_points\x18\b \x01(\x04R\x0erejectedPoints\x12'\n" +
-	"\x0fskipped_strings\x18\x14 \x01(\x04R\x0eskippedStrings\"<\n" +
+	"\x0fskipped_strings\x18\x14 \x01(\x04R\x0eskippedStrings\x12#\n" +
+	"\ractive_series\x18\t \x01(\x04R\factiveSeries\x12\x1f\n" +
+	"\vpoints_read\x18\n" +
+	" \x01(\x04R\n" +
+	"pointsRead\x12\"\n" +
+	"\fmicroseconds\x18\v \x01(\x04R\fmicroseconds\x12(\n" +
+	"\x10rule_points_read\x18\f \x01(\x04R\x0erulePointsRead\x12+\n" +
+	"\x11rule_microseconds\x18\r \x01(\x04R\x10ruleMicroseconds\"<\n" +
 	"\bReportID\x12\x14\n" +
 	"\x05meter\x18\x01 \x01(\x06R\x05meter\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"b\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbe\x01\n" +
 	"\x06Report\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.tidemark.usage.ReportIDR\x02id\x12.\n" +
-	"\x06counts\x18\x02 \x03(\v2\x16.tidemark.usage.CountsR\x06counts\"l\n" +
+	"\x06counts\x18\x02 \x03(\v2\x16.tidemark.usage.CountsR\x06counts\x12\x12\n" +
+	"\x04hour\x18\x03 \x01(\x04R\x04hour\x12!\n" +
+	"\fmerge_before\x18\x04 \x01(\x04R\vmergeBefore\x12#\n" +
+	"\rforget_before\x18\x05 \x01(\x04R\fforgetBefore\"\xdc\x01\n" +
 	"\x06Totals\x12.\n" +
 	"\x06counts\x18\x01 \x03(\v2\x16.tidemark.usage.CountsR\x06counts\x122\n" +
-	"\aapplied\x18\x02 \x03(\v2\x18.tidemark.usage.ReportIDR\aapplied\"W\n" +
+	"\aapplied\x18\x02 \x03(\v2\x18.tidemark.usage.ReportIDR\aapplied\x12\x12\n" +
+	"\x04hour\x18\x03 \x01(\x04R\x04hour\x12#\n" +
+	"\rmerged_before\x18\x04 \x01(\x04R\fmergedBefore\x125\n" +
+	"\thistories\x18\x05 \x03(\v2\x17.tidemark.usage.HistoryR\thistories\"X\n" +
+	"\aHistory\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12!\n" +
+	"\fshort_before\x18\x03 \x01(\x04R\vshortBefore\"+\n" +
+	"\x05Range\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\x84\x01\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12.\n" +
-	"\x06report\x18\x02 \x01(\v2\x16.tidemark.usage.ReportR\x06reportBBZ@github.com/harborlight/tidemark/internal/partition/usage/usagepbb\x06proto3"
+	"\x06report\x18\x02 \x01(\v2\x16.tidemark.usage.ReportR\x06report\x12+\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.tidemark.usage.RangeR\x05rangeBBZ@github.com/harborlight/tidemark/internal/partition/usage/usagepbb\x06proto3"
 
 var (
 	file_internal_partition_usage_usagepb_usage_proto_rawDescOnce sync.Once
@@ -390,25 +627,29 @@ func file_internal_partition_usage_usagepb_usage_proto_rawDescGZIP() []byte {
 	return file_internal_partition_usage_usagepb_usage_proto_rawDescData
 }
 
-var file_internal_partition_usage_usagepb_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_partition_usage_usagepb_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_partition_usage_usagepb_usage_proto_goTypes = []any{
 	(*Counts)(nil),   // 0: tidemark.usage.Counts
 	(*ReportID)(nil), // 1: tidemark.usage.ReportID
 	(*Report)(nil),   // 2: tidemark.usage.Report
 	(*Totals)(nil),   // 3: tidemark.usage.Totals
-	(*Request)(nil),  // 4: tidemark.usage.Request
+	(*History)(nil),  // 4: tidemark.usage.History
+	(*Range)(nil),    // 5: tidemark.usage.Range
+	(*Request)(nil),  // 6: tidemark.usage.Request
 }
 var file_internal_partition_usage_usagepb_usage_proto_depIdxs = []int32{
 	1, // 0: tidemark.usage.Report.id:type_name -> tidemark.usage.ReportID
 	0, // 1: tidemark.usage.Report.counts:type_name -> tidemark.usage.Counts
 	0, // 2: tidemark.usage.Totals.counts:type_name -> tidemark.usage.Counts
 	1, // 3: tidemark.usage.Totals.applied:type_name -> tidemark.usage.ReportID
-	2, // 4: tidemark.usage.Request.report:type_name -> tidemark.usage.Report
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 4: tidemark.usage.Totals.histories:type_name -> tidemark.usage.History
+	2, // 5: tidemark.usage.Request.report:type_name -> tidemark.usage.Report
+	5, // 6: tidemark.usage.Request.range:type_name -> tidemark.usage.Range
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_usage_usagepb_usage_proto_init() }
@@ -422,7 +663,7 @@ func file_internal_partition_usage_usagepb_usage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_usage_usagepb_usage_proto_rawDesc), len(file_internal_partition_usage_usagepb_usage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
