@@ -23,7 +23,7 @@ They are in [backups](../../docs/backup.md), and are deleted with their tenant. 
 
 | Kept | Left out, and listed |
 |---|---|
-| Graphs, heatmaps, stats, gauges, bar gauges and tables | Other panels, and transformations |
+| Graphs, heatmaps, stats, gauges, bar gauges and tables | Other panels, and transformations other than the joining, renaming and hiding of a table's columns |
 | Rows, and repeats of rows and panels | Links and annotations |
 | Query, custom, interval, constant and text variables | Ad hoc filters |
 | Units, legends, stacking, thresholds of single numbers, and text for exact values | Second and logarithmic axes, thresholds on graphs, labels shown as values, and text for ranges or missing values |

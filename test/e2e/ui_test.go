@@ -120,7 +120,7 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 		`{"title": "Load", "rows": [{"panels": [{"type": "stat", "width": 6, "height": 3, "queries": [{"expr": "sum(cpu.load)"}]}]}]}`)
 	require.Equal(t, http.StatusOK, status)
 	b := startBrowser(t, s.url)
-	b.open("/alerts")
+	b.open("/alerts", "search", "g")
 	b.sees(".progress", "Evaluated through")
 	b.open("/cluster")
 	b.sees("h1", "Every partition is on time")

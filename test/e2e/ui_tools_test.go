@@ -195,7 +195,7 @@ func TestTheRuleEditorShowsWhenARuleWouldHaveFired(t *testing.T) {
 	b := p.browse(t)
 	putRules(t, b.node, commentedRules)
 
-	b.open("/alerts")
+	b.open("/alerts", "search", "queue")
 	b.click(".rule .edit")
 	b.sees(".backtest", "queue=mail1× · 5m")
 	b.fill("[name=For]", "2m")

@@ -77,11 +77,13 @@ function Frame() {
   const denial = [401, 403].includes(watermark.failure?.status ?? 0) ? watermark.failure : undefined;
   // A token with the scope usage may read no tenant.
   const mayOnlyRank = denial?.status === 403 && location.pathname === "/tenants";
-  const scopes = useGet<{ scopes: string[] }>("/api/v1/status/caller", 60).value?.scopes;
+  const caller = useGet<{ scopes: string[] }>("/api/v1/status/caller", 60);
+  const scopes = caller.value?.scopes;
   const isNew = tenant.failure?.status === 404 || tenant.value?.usage.rules === 0;
-  const isOffered = (to: string) => to === section() || to !== "/start" || isNew;
+  const mayBeAdmin = scopes?.includes("admin") ?? !!caller.failure;
+  const isOffered = (to: string) => to === section() || ({ "/start": isNew, "/cluster": mayBeAdmin }[to] ?? true);
   return (
-    <Scopes.Provider value={scopes}>
+    <Scopes.Provider value={mayOnlyRank ? [] : scopes}>
       <header class="top">
         <Link class="brand" to={page("/")}>
           <img src={mark} alt="" width="22" height="22" /> Tidemark

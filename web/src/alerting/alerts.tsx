@@ -5,6 +5,8 @@ import { clock, count, plural, quantity, sentence, span } from "../format";
 import { useGet, type Live } from "../live";
 import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
 import { SeriesLimit } from "../pages/limit";
+import { useMay } from "../rights";
+import { Annotations, Runbook } from "./annotations";
 import { AwaitedSenders } from "./awaited";
 import { matchersFor } from "./matchers";
 import { useSuppression, type Suppression } from "./suppressed";
@@ -30,6 +32,7 @@ interface Rule {
   warning?: string;
   state?: "firing" | "pending" | "inactive" | "unknown";
   duration?: number;
+  annotations?: Labels;
   tidemark?: {
     early_through: number;
     awaited_series: number;
@@ -50,7 +53,14 @@ const tones = {
 } satisfies Record<string, Tone>;
 const states = Object.keys(tones);
 const stateOf = (r: Rule) => (r.lastError && r.state !== "firing" ? "failing" : (r.state ?? "recording"));
-const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stateOf(r))));
+
+/** A rule that awaits some series, or may be short, comes after those of unknown state. */
+const quietRank = states.indexOf("inactive");
+const rank = (r: Rule) =>
+  Math.min(states.indexOf(stateOf(r)), r.tidemark?.awaited_series || r.warning ? quietRank - 0.5 : quietRank);
+const needsALook = (r: Rule) => rank(r) < quietRank;
+const urgency = (g: Group) =>
+  g.rules.reduce((least, r) => Math.min(least, rank(r)), g.tidemark.waiting_for ? quietRank - 0.25 : quietRank);
 
 const awaited: Record<string, string> = {
   watermark: "the watermark",
@@ -93,7 +103,10 @@ export function Alerts({ watermark, tenant }: { watermark: Live<Watermark>; tena
               />
             ) : (
               <Empty title="This tenant has no rules">
-                <p>Write an alert here, or send Prometheus's rule groups as they are:</p>
+                <p>
+                  <Link to={page("/start")}>Install alerts for your hosts</Link>, write one here, or send Prometheus's
+                  rule groups as they are:
+                </p>
                 <pre>{`curl --data-binary @group.yaml -H "X-Scope-OrgID: ${tenantID() || "default"}" \\\n  ${location.origin}/prometheus/config/v1/rules/main`}</pre>
               </Empty>
             )}
@@ -150,7 +163,12 @@ function Groups({
   const found = groups
     .map((g) => ({ ...g, rules: g.rules.map((r, index) => ({ ...r, index })).filter((r) => wanted(g, r)) }))
     .filter((g) => g.rules.length > 0)
-    .sort((a, b) => urgency(a) - urgency(b));
+    .map((g) => ({ ...g, urgency: urgency(g) }))
+    .sort((a, b) => a.urgency - b.urgency);
+  const isFiltered = !!(state || search);
+  const urgent = found.filter((g) => isFiltered || g.urgency < quietRank);
+  const quiet = found.slice(urgent.length);
+  const shared = { watermark, at, suppression };
   return (
     <>
       <div class="row">
@@ -176,30 +194,85 @@ function Groups({
         />
       </div>
       {found.length === 0 && <Empty title="No rule matches" />}
-      {found.slice(0, most).map((g) => (
-        <Panel
-          key={`${g.file}/${g.name}`}
-          title={
-            <>
-              <span class="muted">{g.file} /</span> {g.name}
-            </>
-          }
-          note={`every ${span(g.interval)}`}
-        >
-          <Progress group={g} watermark={watermark} at={at} />
-          {g.rules.map((r) => (
-            <RuleRow
-              rule={r}
-              suppression={suppression}
-              held={!!g.tidemark.waiting_for}
-              editor={page("/rule", { namespace: g.file, group: g.name, index: r.index, name: r.name })}
-            />
-          ))}
+      {urgent.slice(0, most).map((g) => (
+        <Panel key={keyOf(g)} title={titleOf(g)} note={`every ${span(g.interval)}`}>
+          <Rules group={g} folded={!isFiltered} {...shared} />
         </Panel>
       ))}
-      {found.length > most && (
+      {quiet.length > 0 && (
+        <Panel
+          title={urgent.length > 0 ? "Quiet" : "Nothing fires or waits"}
+          note={`${plural(quiet.flatMap((g) => g.rules).length, "rule")} in ${plural(quiet.length, "group")}`}
+        >
+          {quiet.slice(0, most).map((g) => (
+            <QuietGroup key={keyOf(g)} group={g} {...shared} />
+          ))}
+        </Panel>
+      )}
+      {Math.max(urgent.length, quiet.length) > most && (
         <button onClick={() => setMost(most * 2)}>Show more of {plural(found.length, "group")}</button>
       )}
+    </>
+  );
+}
+
+const keyOf = (g: Group) => `${g.file}/${g.name}`;
+
+const titleOf = (g: Group) => (
+  <>
+    <span class="muted">{g.file} /</span> {g.name}
+  </>
+);
+
+interface GroupProps {
+  /** Each rule has its index in the whole group. */
+  group: Omit<Group, "rules"> & { rules: (Rule & { index: number })[] };
+  watermark: number;
+  at: number;
+  suppression: Suppression;
+}
+
+function QuietGroup(props: GroupProps) {
+  const [open, setOpen] = useState(false);
+  const { rules, tidemark } = props.group;
+  return (
+    <>
+      <button class="fold group" aria-expanded={open} onClick={() => setOpen(!open)}>
+        <span>{titleOf(props.group)}</span>
+        <span class="muted">
+          {plural(rules.length, "rule")}
+          {tidemark.evaluated_through > 0 && `, evaluated ${span(props.at - tidemark.evaluated_through)} ago`}
+        </span>
+      </button>
+      {open && <Rules {...props} folded={false} />}
+    </>
+  );
+}
+
+/** Shows the most urgent rules first. If it is folded, the quiet ones are behind a button. */
+function Rules({ group: g, folded, suppression, ...times }: GroupProps & { folded: boolean }) {
+  const [open, setOpen] = useState(false);
+  const sorted = g.rules.toSorted((a, b) => rank(a) - rank(b));
+  const [urgent, quiet] = folded ? [sorted.filter(needsALook), sorted.filter((r) => !needsALook(r))] : [g.rules, []];
+  const row = (r: (typeof g.rules)[number]) => (
+    <RuleRow
+      key={r.index}
+      rule={r}
+      suppression={suppression}
+      held={!!g.tidemark.waiting_for}
+      editor={page("/rule", { namespace: g.file, group: g.name, index: r.index, name: r.name })}
+    />
+  );
+  return (
+    <>
+      <Progress group={g} {...times} />
+      {urgent.map(row)}
+      {quiet.length > 0 && (
+        <button class="fold muted" aria-expanded={open} onClick={() => setOpen(!open)}>
+          {plural(quiet.length, urgent.length > 0 ? "other rule" : "rule")}
+        </button>
+      )}
+      {open && quiet.map(row)}
     </>
   );
 }
@@ -279,6 +352,7 @@ function RuleRow({
   suppression: Suppression;
 }) {
   const [most, setMost] = useState(alertsAtOnce);
+  const may = useMay();
   const state = stateOf(rule);
   const alerts = (rule.alerts ?? [])
     .map((a) => ({ ...a, suppressed: suppression(a.labels) }))
@@ -289,10 +363,13 @@ function RuleRow({
     <div class="rule">
       <Status tone={pagesNobody ? "quiet" : tones[state]}>{state}</Status>
       <div>
-        <Link class="edit" to={editor}>
-          Edit
-        </Link>
-        <b>{rule.name}</b> {!!rule.duration && <span class="muted">for {span(rule.duration)}</span>}
+        {may("rules") && (
+          <Link class="edit" to={editor}>
+            Edit
+          </Link>
+        )}
+        <b>{rule.name}</b> {!!rule.duration && <span class="muted">for {span(rule.duration)}</span>}{" "}
+        {alerts.length === 0 && <Runbook annotations={rule.annotations} />}
         <Link class="expression" to={page("/", { query: rule.query })} title="Explore this query">
           {rule.query}
         </Link>
@@ -302,10 +379,7 @@ function RuleRow({
         {alerts.slice(0, most).map(({ labels: { alertname: _, ...labels }, ...a }) => (
           <div class={`alert ${a.suppressed ? "quiet" : tones[a.state]}`}>
             <div>
-              {Object.entries(a.annotations).map(([name, text]) => (
-                <p title={name}>{text}</p>
-              ))}
-              <SeriesName labels={labels} />
+              <Annotations annotations={a.annotations} /> <SeriesName labels={labels} />
             </div>
             <div class="muted number">
               <b class="toned">{quantity(+a.value)}</b>

@@ -21,6 +21,7 @@ const example = `alertmanager_config: |
 
 export function Receivers() {
   const [changes, setChanges] = useState(0);
+  const mayEdit = useMay()("rules");
   const config = useLive(`${changes}`, 0, () => fetchConfig());
   const health = useReceivers(changes);
   return (
@@ -39,18 +40,25 @@ export function Receivers() {
           }
         </Await>
       )}
-      <Await live={config}>
-        {({ text }) => (
-          <>
-            <Panel title="Add a receiver">
-              <div class="form">
-                <NewReceiver first={text === undefined} done={() => setChanges(changes + 1)} />
-              </div>
-            </Panel>
-            <Form saved={text} done={() => setChanges(changes + 1)} />
-          </>
-        )}
-      </Await>
+      {mayEdit ? (
+        <Await live={config}>
+          {({ text }) => (
+            <>
+              <Panel title="Add a receiver">
+                <div class="form">
+                  <NewReceiver first={text === undefined} done={() => setChanges(changes + 1)} />
+                </div>
+              </Panel>
+              <Form saved={text} done={() => setChanges(changes + 1)} />
+            </>
+          )}
+        </Await>
+      ) : (
+        <p class="muted">
+          {health.value?.length === 0 && "This tenant has no receivers of its own. "}Seeing and changing the routes
+          needs a token with the rules scope.
+        </p>
+      )}
     </>
   );
 }

@@ -93,6 +93,8 @@ export function Table(props: Props) {
     const key = JSON.stringify(labels.map((name) => reading.line.labels[name]));
     rows.set(key, [...(rows.get(key) ?? []), reading]);
   }
+  const headings = new Map(Object.entries(props.panel.headings ?? {}));
+  const shown = labels.filter((name) => headings.get(name) !== "");
   const cell = (row: typeof all, query: number) => row.find((r) => r.line.query === query);
   const rank = (row: typeof all) => cell(row, order)?.value ?? -Number.MAX_VALUE;
   return (
@@ -100,8 +102,8 @@ export function Table(props: Props) {
       <table>
         <thead>
           <tr>
-            {labels.map((name) => (
-              <th>{name}</th>
+            {shown.map((name) => (
+              <th>{headings.get(name) ?? name}</th>
             ))}
             {queries.map((query) => (
               <th class="number" aria-sort={order === query ? "descending" : undefined}>
@@ -115,7 +117,7 @@ export function Table(props: Props) {
             .sort((a, b) => rank(b) - rank(a))
             .map((row) => (
               <tr>
-                {labels.map((name) => (
+                {shown.map((name) => (
                   <td>{row[0].line.labels[name]}</td>
                 ))}
                 {queries

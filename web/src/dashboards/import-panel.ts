@@ -3,6 +3,7 @@ import type { Statistic } from "../graph/line";
 import { units } from "../graph/units";
 import type { Tone } from "../parts";
 import type { Foreign, LeaveOut } from "./import";
+import { hasOtherTransformations, namedColumns } from "./import-table";
 import { columns, type Override, type Panel } from "./model";
 import { unknownFormats } from "./variables";
 
@@ -36,8 +37,9 @@ export function convertPanel(p: Foreign, omit: LeaveOut): Panel | undefined {
   const type = types[p.type];
   if (!type) return void omit(p.libraryPanel ? "Panels from a library" : `Panels of type ${p.type}`);
   const shown: Foreign[] = (p.targets ?? []).filter((t: Foreign) => !t.hide);
-  const targets = shown.filter((t) => t.expr && (t.datasource?.type ?? p.datasource?.type) !== "loki");
-  if (targets.length < shown.length) omit("Queries that are not PromQL");
+  const queries = shown.filter((t) => t.expr && (t.datasource?.type ?? p.datasource?.type) !== "loki");
+  const { targets, headings } = type === "table" ? namedColumns(p, queries) : { targets: queries, headings: undefined };
+  if (queries.length < shown.length) omit("Queries that are not PromQL");
   if (shown.length < p.targets?.length) omit("Queries that were switched off");
 
   // Older panels keep in their axis, or in themselves, what newer ones have in fieldConfig.
@@ -72,6 +74,7 @@ export function convertPanel(p: Foreign, omit: LeaveOut): Panel | undefined {
     max: numberOf(field.max),
     mappings: mappingsOf([...oldMappings(p), ...(field.mappings ?? [])], omit),
     overrides: overridesOf(p, targets, omit),
+    headings,
   };
   if (type === "heatmap") return panel;
   return { ...panel, ...(type === "timeseries" ? graphOptions(p, field, omit) : figureOptions(p, field, omit)) };
@@ -82,7 +85,7 @@ function unsupported(p: Foreign, field: Foreign, targets: Foreign[]) {
   const { reduceOptions: reduced = {}, textMode, footer, calculate } = p.options ?? {};
   const type = types[p.type];
   return {
-    Transformations: p.transformations?.length || (field.custom?.transform ?? "none") !== "none",
+    Transformations: hasOtherTransformations(p, type === "table") || (field.custom?.transform ?? "none") !== "none",
     "A panel's own time range": p.timeFrom || p.timeShift,
     Links: p.links?.length || field.links?.length,
     "The choice of a label or field to show": reduced.fields || p.tableColumn,

@@ -68,6 +68,8 @@ export interface Panel extends Look {
   /** Text that is shown in place of a value. */
   mappings?: Record<string, string>;
   overrides?: Override[];
+  /** In a table, the heading of each label that has one. An empty one hides its column. */
+  headings?: Record<string, string>;
 }
 
 export interface Query {

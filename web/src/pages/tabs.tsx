@@ -1,4 +1,5 @@
 import { Link, page } from "../address";
+import { useMay } from "../rights";
 
 export const tenantPages = {
   "/tenant": "Usage",
@@ -9,12 +10,16 @@ export const tenantPages = {
 };
 
 /** Leads to the other pages about the tenant. */
-export const TenantTabs = () => (
-  <div class="row tabs">
-    {Object.entries(tenantPages).map(([to, name]) => (
-      <Link to={page(to)} current={to === location.pathname}>
-        {name}
-      </Link>
-    ))}
-  </div>
-);
+export function TenantTabs() {
+  const may = useMay();
+  const offered = Object.entries(tenantPages).filter(([to]) => to !== "/manage" || may("manage"));
+  return (
+    <div class="row tabs">
+      {offered.map(([to, name]) => (
+        <Link to={page(to)} current={to === location.pathname}>
+          {name}
+        </Link>
+      ))}
+    </div>
+  );
+}

@@ -5,19 +5,21 @@ import { now, request } from "../api";
 import { count, moment, plural, quantity } from "../format";
 import { Input, Refused } from "../forms";
 import { useAction, useLive } from "../live";
+import { useMay } from "../rights";
 import { Await, Bar, Empty, Warnings } from "../parts";
 
 export const clusterPages = { "/cluster": "Nodes", "/tenants": "Tenants" };
 
-export const ClusterTabs = () => (
-  <div class="row tabs">
-    {Object.entries(clusterPages).map(([to, name]) => (
-      <Link to={page(to)} current={to === location.pathname}>
-        {name}
-      </Link>
-    ))}
-  </div>
-);
+export const ClusterTabs = () =>
+  useMay()("admin") && (
+    <div class="row tabs">
+      {Object.entries(clusterPages).map(([to, name]) => (
+        <Link to={page(to)} current={to === location.pathname}>
+          {name}
+        </Link>
+      ))}
+    </div>
+  );
 
 const columns = {
   active_series: "Most series",
