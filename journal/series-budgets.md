@@ -34,3 +34,5 @@ One node with 64 partitions, on a machine with a load of 70. 100,000 hosts write
 | By `host`, 100,000 values | 8.3-8.8 | 2.2-2.4 | 1.2-4.1 |
 
 The second column rises although those writes run no new code. The likely cause is the count for the notice, which runs meanwhile; that was not separated. A tenant without a budget has no such count.
+
+With 30,000 idle tenants of three series on one node, a budget on `_default` raised the processor time of 65 s from 2.9 and 3.2 s to 6.2 and 6.8 s. That is the count for the notice, at the twentieth of a core that its rest allows.
