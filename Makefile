@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults ci-real-time ci-fake-time check-cost check-promises check-agents lint docs proto tools with-faults raced clean
+.PHONY: build install dist run test test-packages test-clusters test-chart test-sim test-sim-raced test-faults ci-real-time ci-fake-time check-cost check-promises check-agents check-chart lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -100,6 +100,13 @@ check-agents: with-faults
 	python3 -m venv bin/agents/python
 	bin/agents/python/bin/pip install --quiet -r tools/agents/requirements.txt
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags agents -parallel 4 -timeout 20m -v ./test/agents
+
+## check-chart: the Helm chart under a real Kubernetes control plane. It needs micromamba, and is not part of CI.
+KUBERNETES := bin/kubernetes/bin/kube-apiserver
+$(KUBERNETES):
+	micromamba create --quiet --yes --prefix $(CURDIR)/bin/kubernetes --channel conda-forge etcd kubernetes-server=1.34 kubernetes-client=1.34
+check-chart: tools with-faults $(KUBERNETES)
+	cd tools && go test -count=1 -tags kubernetes -timeout 20m -v -run Kubernetes ./chart
 
 ## lint: formatting, types, go vet, staticcheck and ruff, which needs pip.
 RUFF_VERSION := 0.17.9

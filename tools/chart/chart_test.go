@@ -102,6 +102,7 @@ func TestMistakesInValuesAreNamed(t *testing.T) {
 		"nodes: 2": "nodes", "replicas: 5": "replicas", "bucket: history": "bucket",
 		"zones: [a, b]": "zones", "zones: [a, b, c, d]": "zones",
 		"clusterID: mine": "clusterID", "tlsSecret: certificate": "externalURL",
+		"serviceMonitor: {enabled: true}": "tokenSecret",
 	} {
 		report, err := helm(values, "template", "metrics")
 		require.Error(t, err)
@@ -127,6 +128,34 @@ func TestTheProgressFileHasAVolumeOfItsOwn(t *testing.T) {
 	require.Contains(t, node.VolumeMounts, core.VolumeMount{Name: "state", MountPath: "/state"})
 	require.Equal(t, "state", set.VolumeClaimTemplates[1].Name)
 	require.Contains(t, node.Args, "--join=metrics-0.metrics-peers:9500,metrics-1.metrics-peers:9500,metrics-2.metrics-peers:9500")
+}
+
+func TestTheServiceMonitorScrapesEachPodOnceEvenIfItIsNotReady(t *testing.T) {
+	text, err := helm(everything+"serviceMonitor: {enabled: true, tokenSecret: scraper, labels: {release: kps}}",
+		"template", "metrics", "--show-only", "templates/monitor.yaml")
+	require.NoError(t, err, text)
+	var monitor struct {
+		Metadata struct{ Labels map[string]string }
+		Spec     struct {
+			Selector  struct{ MatchLabels map[string]string }
+			Endpoints []struct {
+				Port, Scheme  string
+				Authorization struct{ Credentials core.SecretKeySelector }
+			}
+		}
+	}
+	require.NoError(t, yaml.Unmarshal([]byte(text), &monitor))
+	endpoint := monitor.Spec.Endpoints[0]
+	require.Equal(t, []string{"kps", "https", "scraper"}, []string{monitor.Metadata.Labels["release"], endpoint.Scheme, endpoint.Authorization.Credentials.Name})
+	var selected []core.ServiceSpec
+	for _, object := range render(t, everything) {
+		if s, ok := object.(*core.Service); ok && labels.SelectorFromSet(monitor.Spec.Selector.MatchLabels).Matches(labels.Set(s.Labels)) {
+			selected = append(selected, s.Spec)
+		}
+	}
+	require.Len(t, selected, 1)
+	require.True(t, selected[0].PublishNotReadyAddresses)
+	require.Contains(t, selected[0].Ports, core.ServicePort{Name: endpoint.Port, Port: 9400})
 }
 
 func TestEachZoneHasItsShareOfTheNodes(t *testing.T) {

@@ -40,6 +40,7 @@ resources:
   limits: {memory: 8Gi}
 
 storage:
+  # To raise this later, see docs/kubernetes.md.
   size: 100Gi
   className: ""
   # A second volume, by which a node notices that the first has been rolled back. Never restore it.
@@ -48,6 +49,17 @@ storage:
 service:
   type: ClusterIP
   annotations: {}
+
+# For the Prometheus Operator.
+serviceMonitor:
+  enabled: false
+  # The name of a Secret whose key token has a token with the scope metrics.
+  tokenSecret: ""
+  interval: 15s
+  # Those by which your Prometheus selects its monitors.
+  labels: {}
+  # With a tlsSecret: how to check the certificate, such as {serverName: tidemark.example}.
+  tlsConfig: {}
 
 # Two nodes on one machine fail together. Allow that only to try Tidemark out.
 allowSharedMachines: false

@@ -2,6 +2,10 @@
 {app.kubernetes.io/name: tidemark, app.kubernetes.io/instance: {{ .Release.Name | quote }}}
 {{- end }}
 
+{{- define "tidemark.peerLabels" -}}
+{{ toJson (set (include "tidemark.selector" . | fromYaml) "tidemark/service" "peers") }}
+{{- end }}
+
 {{- /* The service is a load balancer too. But a certificate may not be valid for its name, so TLS has no default. */}}
 {{- define "tidemark.externalURL" -}}
 {{- if .Values.tlsSecret -}}

@@ -16,10 +16,11 @@ apiVersion: v1
 kind: Service
 metadata:
   name: {{ .Release.Name }}-peers
-  labels: {{ include "tidemark.selector" . }}
+  labels: {{ include "tidemark.peerLabels" . }}
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
   selector: {{ include "tidemark.selector" . }}
   ports:
     - {name: peer, port: 9500}
+    - {name: http, port: 9400}

@@ -17,6 +17,12 @@
 {{- /* Kubernetes refuses a new volume for a StatefulSet that exists, so one of the last release goes on without. */}}
 {{- $running := lookup "apps/v1" "StatefulSet" $.Release.Namespace $set }}
 {{- $hasState := or (not $running) (gt (len (dig "spec" "volumeClaimTemplates" list $running)) 1) }}
+{{- /* Kubernetes respells the size in a claim, so the annotation has it as it was given. */}}
+{{- $size := toString $.Values.storage.size }}
+{{- $formerSize := dig "metadata" "annotations" "tidemark/storage-size" $size $running }}
+{{- if ne $formerSize $size }}
+{{- fail (printf "Kubernetes cannot change storage.size from %s to %s in a StatefulSet. Grow the volumes, and delete the StatefulSets but not their pods:\n  kubectl --namespace %s get pvc -l app.kubernetes.io/instance=%s,app.kubernetes.io/name=tidemark -o name | grep /data- | xargs kubectl --namespace %[3]s patch -p '{\"spec\": {\"resources\": {\"requests\": {\"storage\": \"%[2]s\"}}}}'\n  kubectl --namespace %[3]s delete statefulset --cascade=orphan %[5]s\nThen upgrade again" $formerSize $size $.Release.Namespace $name (join " " $sets)) }}
+{{- end }}
 {{- with $ }}
 ---
 apiVersion: apps/v1
@@ -24,6 +30,7 @@ kind: StatefulSet
 metadata:
   name: {{ $set }}
   labels: {{ include "tidemark.selector" . }}
+  annotations: {tidemark/storage-size: {{ quote $size }}}
 spec:
   replicas: {{ div (sub (add .Values.nodes (len $zones)) (add1 $i)) (len $zones) }}
   serviceName: {{ $name }}-peers
