@@ -164,7 +164,7 @@ function Groups({
     .map((g) => ({ ...g, rules: g.rules.map((r, index) => ({ ...r, index })).filter((r) => wanted(g, r)) }))
     .filter((g) => g.rules.length > 0)
     .map((g) => ({ ...g, urgency: urgency(g) }))
-    .sort((a, b) => a.urgency - b.urgency);
+    .sort((a, b) => a.urgency - b.urgency || +isAskedFor(b) - +isAskedFor(a));
   const isFiltered = !!(state || search);
   const urgent = found.filter((g) => isFiltered || g.urgency < quietRank);
   const quiet = found.slice(urgent.length);
@@ -218,6 +218,9 @@ function Groups({
 
 const keyOf = (g: Group) => `${g.file}/${g.name}`;
 
+/** The rule editor asks for the group that it has saved to be unfolded. */
+const isAskedFor = (g: Group) => keyOf(g) === param("open");
+
 const titleOf = (g: Group) => (
   <>
     <span class="muted">{g.file} /</span> {g.name}
@@ -233,7 +236,7 @@ interface GroupProps {
 }
 
 function QuietGroup(props: GroupProps) {
-  const [open, setOpen] = useState(false);
+  const [open, setOpen] = useState(isAskedFor(props.group));
   const { rules, tidemark } = props.group;
   return (
     <>
@@ -251,7 +254,7 @@ function QuietGroup(props: GroupProps) {
 
 /** Shows the most urgent rules first. If it is folded, the quiet ones are behind a button. */
 function Rules({ group: g, folded, suppression, ...times }: GroupProps & { folded: boolean }) {
-  const [open, setOpen] = useState(false);
+  const [open, setOpen] = useState(isAskedFor(g));
   const sorted = g.rules.toSorted((a, b) => rank(a) - rank(b));
   const [urgent, quiet] = folded ? [sorted.filter(needsALook), sorted.filter((r) => !needsALook(r))] : [g.rules, []];
   const row = (r: (typeof g.rules)[number]) => (

@@ -72,7 +72,7 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
       (saved) => {
         // Back must not open the rule that has moved up to this index, which may have the same name.
         if (!saved) history.replaceState(null, "", here({ index: "deleted" }));
-        go(page("/alerts"));
+        go(page("/alerts", { open: `${place.namespace}/${place.group}` }));
       },
     );
   const timing = {
