@@ -4,6 +4,7 @@
 
 <!-- `make docs` writes the rest from the journal's pages. -->
 
+- [A chart that has run](a-chart-that-has-run.md)
 - [For how long is a late page shown?](a-committed-turn.md)
 - [A first page: "host is down" for a host that dies with its agent](a-first-page.md)
 - [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md)
@@ -235,6 +236,7 @@
 - [Watermarks outside the model](watermarks.md)
 - [A UI that shows how far to trust it](web-ui.md)
 - [Whose word says that an object is gone, and which bucket is meant?](what-a-bucket-says.md)
+- [What each tenant costs](what-a-tenant-costs.md)
 - [Which known limits of pages are faults?](what-is-left-of-pages.md)
 - [What the fixes of version 11 cost](what-the-fixes-of-version-11-cost.md)
 - [What may waiting cost the ruler, and who is told?](what-waiting-costs-the-ruler.md)
