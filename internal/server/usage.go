@@ -43,7 +43,8 @@ func (n *node) sampleSeries(ctx context.Context) error {
 	const every, lookEvery = 5 * time.Minute, 20 * time.Second
 	var sampled int64
 	for clock.Sleep(ctx, lookEvery) {
-		turn := n.time.Now().UnixMilli() / every.Milliseconds()
+		now := n.time.Now()
+		turn := now.UnixMilli() / every.Milliseconds()
 		r, ok := n.replicas.Get(model.Partition(turn % int64(n.catalog.Cluster().Partitions)))
 		if ok && turn != sampled && r.Status().Leading && !n.clusterVersion().WritesV10() {
 			sampled = turn
