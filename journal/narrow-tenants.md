@@ -68,4 +68,5 @@ Our first try had both builds on four cores each, which they filled even in heal
 
 ## Tests
 
-Most tests have a few series and mean to cover many partitions. Their clusters are founded so that tenants start on eight, which only a build with the fault endpoint allows. `tidemark-lab verify` and the simulation already gave their tenants one partition or several, and widened them under faults.
+Most tests have a few series and mean to cover many partitions. Their clusters are founded so that tenants start on eight, which only a build with the fault endpoint allows. The simulation already gave its tenants one partition or two, and widened them under faults.
+`tidemark-lab verify` gives its tenants four or more, and has a new scenario, `widening`, in which they start on one.

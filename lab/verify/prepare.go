@@ -130,6 +130,9 @@ func (r *run) createTenants(ctx context.Context, w *world.World) error {
 		if w.Unconfirmed {
 			settings["confirm_seconds"] = 0
 		}
+		if r.scenario.narrow {
+			settings["partitions"] = 1
+		}
 		if i == 0 && r.scenario.wide {
 			settings["partitions"] = r.Partitions
 		}

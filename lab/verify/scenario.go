@@ -23,6 +23,7 @@ type Scenario struct {
 	world                              world.Spec
 	nodes, partitions, replicas, zones int
 	wide                               bool // the largest tenant is on every partition
+	narrow                             bool // every tenant starts on one partition
 	aimed                              bool // its stall is Aimed, since no other tenant is likely to share the partition
 	timed                              bool // it is one of PageScenarios
 	noExternalURL                      bool // the nodes are not told the address of the real load balancer
@@ -83,6 +84,11 @@ func Scenarios() []Scenario {
 		{Name: "three-failures", Story: "with a tenant on all 512 partitions: another mints series, a node's disk stalls, and a partition falls 90 s behind in a failover",
 			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts},
 			tracks: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.StalledDisk, 135, 30, 1}, {fault.Failover, 105, 90, 0}}}},
+		{Name: "widening", Story: "tenants start on one partition, and the largest is widened three times, as a node is killed, one is cut off, and all are killed",
+			nodes: 4, narrow: true, tracks: [][]scenarioStep{
+				{{fault.Reshard, 45, 0, 0}, {fault.Reshard, 70, 0, 1}, {fault.Reshard, 70, 0, 3}},
+				{{fault.Kill, 47, 30, 0}, {fault.Isolate, 40, 30, 1}, {fault.KillAll, 55, 20, 0}},
+			}},
 		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", tracks: one(fault.RollingRestart, 0)},
 		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, tracks: one(fault.ZoneDown, 240)},
 		{Name: "catalog-down", Story: "three of five nodes, the catalog's majority, are dead for 240 s, and some partitions keep theirs",
