@@ -63,3 +63,4 @@ Ticks and heartbeats were 4.5% before and after. That load has a 25th of Harborl
 
 The pass later learnt to expect the last series' labels, and to stop at whichever of them the rest is the same from. With labels such as `le` among a target's, `BenchmarkRequest` took 12.4, 12.3, 8.5 and 10.1 µs of processor time, against 14.6, 14.0, 13.5 and 13.6, alternately on a busy machine.
 We did not read a sender whole only on its second request in a minute, which would spare most hosts. A small site would then go unfound on many nodes, and page.
+A request that is due to be read whole no longer has its sample surveyed first: 11.7, 12.3 and 11.5 µs against 13.7, 13.1 and 13.9.

@@ -79,10 +79,14 @@ func (v *survey) address() uint16 { return uint16(v.origin) }
 // read goes by the sample. It reads all of an origin's series once a minute, since a scraper may have a few of its hosts'
 // among many of its own, and whenever a machine has moved.
 func (v *survey) read(sample []model.Labels, r *readRequest) {
-	for _, labels := range r.sampleSpecimens(sample) {
-		v.add(labels)
+	stamp := uint32(v.minute) + 1
+	isDue := v.hints.replace(v.origin, stamp) != stamp
+	if !isDue {
+		for _, labels := range r.sampleSpecimens(sample) {
+			v.add(labels)
+		}
 	}
-	if stamp := uint32(v.minute) + 1; v.hints.replace(v.origin, stamp) != stamp || len(v.takenFrom) > 0 {
+	if isDue || len(v.takenFrom) > 0 {
 		for _, labels := range r.specimens() {
 			v.add(labels)
 		}
