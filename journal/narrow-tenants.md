@@ -48,7 +48,24 @@ One partition has no room to wait in, though. A narrow tenant that passes the de
 
 ## Results
 
-These are single runs of six nodes on ten cores of a busy machine, so trust only the larger differences. The largest tenant has a million series.
+One build ran twice side by side, on five cores each of a busy machine, with tenants that started on eight partitions and on one. The largest had 600,000 series. These are three such pairs.
+
+    tidemark-lab bench --probes --scale 0.6 --tenants 3000 --qps 50 --rules 40000 --interval 16800ms --fill 2m --duration 30s --incidents 0
+
+| | Eight | One |
+|---|---|---|
+| Cores | 2.36, 2.51, 2.28 | **2.04, 2.25, 1.95** |
+| GiB | 4.47, 5.80, 4.08 | 3.93, 4.09, 3.93 |
+| A host's panels, p99, ms | 16, 19, 16 | 12, 15, 12 |
+| A service's | 22, 25, 21 | 15, 17, 17 |
+| A tenant's | 52, 51, 55 | **82, 291, 57** |
+| The largest, typical | 38, 52, 32 | **67, 112, 59** |
+| All dashboards, p99 | 35, 38, 29 | **39, 41, 36** |
+
+**A large panel takes about twice as long,** presumably because one node reads all that several did, so the p99 of all is worse here. We have not traced the second pair's 291 ms.
+A large scan could be cut by series between its partition's three replicas, which is not built.
+
+The rest are single runs of six nodes on ten cores of a busy machine, so trust only the larger differences. The largest tenant has a million series.
 
     tidemark-lab bench --probes --scale 1 --qps 50 --rules 13333 --interval 16800ms --fill 2m --incidents 0 --scenario burst,reshard
 
