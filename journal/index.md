@@ -224,6 +224,7 @@
 - [What 30,000 tenants cost, in health and without a zone](thirty-thousand-tenants.md)
 - [A bound on revocation that does not stop partitions](token-lease.md)
 - [A transport of our own](transport.md)
+- [What stops twice Harborlight, and does real traffic now survive a dark zone?](twice-harborlight.md)
 - [Requests that a starved node has not read](unread-requests.md)
 - [What if a node cannot read its data?](unreadable-data.md)
 - [How does a cluster move to a new release?](upgrades.md)
