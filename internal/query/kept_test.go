@@ -24,7 +24,7 @@ func TestQueriesOfKeptSelectionsMatchPrometheus(t *testing.T) {
 			}
 			fleet = append(fleet, d.floats(of("requests_total"), true, false), d.floats(of("cpu.load"), false, false))
 		}
-		compareFleet(t, cluster, fleet, d, 120, dice.ofKeptSelections)
+		compareFleet(t, cluster, fleet, d, 60, dice.ofKeptSelections)
 	}
 }
 
