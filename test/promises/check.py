@@ -3,14 +3,14 @@
 import argparse, os, shutil, subprocess, sys, tempfile, traceback
 sys.dont_write_bytecode = True
 import cluster, judge, stories
-import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, real_stories, team_stories, tenant_stories  # noqa: F401 Each adds its stories.
+import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, narrow_stories, real_stories, team_stories, tenant_stories  # noqa: F401 Each adds its stories.
 
 
 def play(name, args):
     folder = tempfile.mkdtemp(prefix=f"{name}-{args.seed}-", dir=args.dir)
     print(f"{name}, seed {args.seed}, in {folder}", flush=True)
     cluster.network()
-    cluster.Node.new_machines = args.new_machines
+    cluster.Node.new_machines, cluster.Cluster.narrow = args.new_machines, args.narrow
     run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
     run.programs = {program: getattr(args, program) for program in real_stories.PROGRAMS}
     run.crowded, run.confirms = args.crowd, not args.no_confirmation
@@ -35,6 +35,7 @@ def main():
     p.add_argument("--seconds", type=int, default=240, help="of random faults, or of a cut in a story with real senders")
     p.add_argument("--faults", help="only these kinds, with commas")
     p.add_argument("--new-machines", action="store_true", help="a node that loses its disk also loses what it keeps outside its folder")
+    p.add_argument("--narrow", action="store_true", help="tenants start on one partition, as by default, and not on eight")
     p.add_argument("--crowd", action="store_true", help="add 1,000 small writes a second to `storm`, `upgrade` or a real-* story, so that nodes serve in sweeps")
     p.add_argument("--no-confirmation", action="store_true", help="give the tenants of a real-* story a confirm_seconds of 0")
     for name in real_stories.PROGRAMS:
@@ -55,7 +56,7 @@ def main():
     if args.inside:
         return play(args.stories[0], args)
     options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir", *real_stories.PROGRAMS) if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines + ["--crowd"] * args.crowd
-    options += ["--no-confirmation"] * args.no_confirmation
+    options += ["--no-confirmation"] * args.no_confirmation + ["--narrow"] * args.narrow
     failed = [name for name in args.stories or stories.STORIES
               if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
     print("failed: " + " ".join(failed) if failed else "all held")
