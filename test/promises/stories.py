@@ -321,16 +321,16 @@ def recover_five(run):
 
 
 @story
-def upgrade(run):
+def upgrade(run, count=3):
     """Nodes go from TIDEMARK_OLD_BIN to the new program, back and forth, between faults. The upgrade is finalized as a node fails."""
     assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, 9bd76629"
     old = os.path.abspath(OLD_BIN)
     c = run.cluster("--block-duration", "40s", program=old)
-    c.form(3)
+    c.form(count)
     state = lambda: c.must("GET", "/admin/upgrade").json()
     load, first = run.load(c), state()["cluster_version"]
-    a, b, last = run.rng.sample(c.nodes, 3)
-    for n, program in ((a, BIN), (b, BIN), (a, old), (last, BIN), (a, BIN)):
+    a, b, *rest = run.rng.sample(c.nodes, count)
+    for n, program in ((a, BIN), (b, BIN), (a, old), *((n, BIN) for n in rest), (a, BIN)):
         with run.fault(c, "replace", [n]):
             n.stop(run.rng.choice([signal.SIGTERM, signal.SIGKILL]))
             n.program = program
@@ -343,3 +343,9 @@ def upgrade(run):
     run.claim("O12", until(lambda: state()["stage"] == "finalized" and state()["cluster_version"] > first, 120), "a finalization ends by itself after a fault")
     run.storm(c, run.seconds / 4)
     run.finish(c, load)
+
+
+@story
+def upgrade_five(run):
+    """The same on five nodes, of which some hold no replica of a tenant."""
+    upgrade(run, 5)
