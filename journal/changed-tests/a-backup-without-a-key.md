@@ -7,4 +7,4 @@ The test now demands a refusal that writes nothing, a bucket without the secret,
 
 As strict. The old test forbade the secret in one manifest. The new one forbids any file at all, and the secret in the bucket too.
 The reader saw it pass on 73691573, and fail for two builds: one whose bucket always gets plain secrets, and one whose `backup` never refuses.
-Since other tests' clusters have the variable, this is the only test of real processes with neither it nor a key.
+Since other tests' clusters have the variable, this is the only one in `test/cluster` that meets the refusal.

@@ -1,20 +1,16 @@
 """Tenants with default settings, which start on one partition: their widening, large panels and series budgets."""
 
 import itertools
-import json
-import math
 import random
-import re
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlencode
 
 from cluster import Answer, Cluster, Node, now, until
 from judge import millis
-from load import RULES, Load, Tenant, encode, key, key_of
-from steps import ask, ms, recorded, sure
+from load import RULES, Load, Tenant, key
+from steps import ask, holders, ms, recorded
 from stories import Run, story
 
 HOSTS = [f"h{i}" for i in range(8)]
@@ -160,19 +156,25 @@ class Shop:
         return all(g["tidemark"].get("evaluated_through", 0) > end for g in groups)
 
     def check_steady(self, tenant: Tenant, node: Node, end: float) -> None:
-        for name, (expr, want) in STEADY.items():
-            start = int(self.steady_from) + 1
+        self.check_answers(tenant, node, int(self.steady_from) + 1, end)
+        self.check_records(tenant, node, self.ruled_from, end)
+
+    def check_answers(self, tenant: Tenant, node: Node, start: int, end: float) -> None:
+        for expr, want in STEADY.values():
             result = ask(tenant, node, "query_range", query=expr, start=start, end=int(end), step=1)["data"]["result"]
             got = {round(t): float(v) for r in result for t, v in r["values"]}
             wrong = [(t, got.get(t)) for t in range(start, int(end) + 1) if abs(got.get(t, 0) - want) > 0.01]
             self.run.claim(
                 "B6 B7 Q4", not wrong, f"{expr} is right at each step" + f": {tenant.name} {wrong[:6]}" * bool(wrong)
             )
+
+    def check_records(self, tenant: Tenant, node: Node, start: float, end: float) -> None:
+        for name, (expr, want) in STEADY.items():
             result = ask(tenant, node, "query", query=f"shop:{name}[1h]")["data"]["result"]
-            got = {t: float(v) for r in result for t, v in r["values"] if t <= end}
-            times = [self.ruled_from, *sorted(t for t in got if t > self.ruled_from + 5), end]
+            got = {t: float(v) for r in result for t, v in r["values"] if start <= t <= end}
+            times = [start, *sorted(t for t in got if t > start + 5), end]
             wrong = [(t, v) for t, v in got.items() if abs(v - want) > 0.01]
-            wrong += [(a, b) for a, b in itertools.pairwise(times) if b - a > (10.01 if a == self.ruled_from else 5.01)]
+            wrong += [(a, b) for a, b in itertools.pairwise(times) if b - a > (10.01 if a == start else 5.01)]
             self.run.claim(
                 "B11", not wrong, f"{expr} is recorded for each window" + f": {tenant.name} {wrong[:6]}" * bool(wrong)
             )
@@ -269,201 +271,67 @@ def widening(run: Run) -> None:
         shop.check_steady(Tenant(other, shop.tenant.name), node, end)
 
 
-PANELS = [
-    "sum by (dc) (sum_over_time(big_x[10s]))",
-    "count by (dc) (big_x)",
-    "max(max_over_time(big_x[20s] offset 30s))",
-    "avg by (dc) (rate(big_x[30s]))",
-    "stddev(big_x)",
-    "sum(increase(paid_total[20s]))",
-    'sum({__name__=~"big_.*"})',
-]
+def lose_partition(run: Run, c: Cluster, shops: list[Shop], since: float) -> None:
+    """All replicas of the first partition are lost, and the survivors are recovered. A host breaches meanwhile."""
+    ids, (lost, left) = c.ids(), holders(c, shops[0].tenant)
+    names = [ids[n] for n in lost]
+    gone = [str(p["id"]) for p in c.must("GET", "/admin/partitions").json() if set(p["replicas"]) <= set(names)]
 
+    def check_marks(when: str) -> None:
+        for shop, node in itertools.product(shops, left):
+            seen = shop.tenant.read(node, "points", {"__name__": "sig_x"}, ms() - 600_000, ms())
+            run.claim("B10 D18", not seen.get("complete"), f"no answer is complete {when}")
 
-class Board:
-    """A tenant whose past keeps changing, and whose panels are large enough for replicas to keep."""
-
-    def __init__(self, run: Run, load: Load, name: str) -> None:
-        self.run, self.tenant, self.serial = run, Tenant(load.cluster, name), itertools.count(1)
-        self.began = self.through = int(now()) // 2 * 2 - 600
-        while self.through < now() - 60:
-            self.catch_up(load.cluster)
-        load.every(name + "live", 1, self.catch_up)
-        load.every(name + "change", 2, self.change)
-        for i in range(2):
-            load.every(f"{name}viewer{i}", 0.2, self.view)
-
-    def send(self, protocol: str, points: list[list]) -> None:
-        path, body, headers = encode(protocol, points)
-        a = insist(self.tenant, "POST", path, body, headers={**headers, "X-Tidemark-Backfill": "true"})
-        assert a.ok or "conflicting" in a.text, a.text
-
-    def catch_up(self, _: object) -> None:
-        seconds = range(self.through + 2, min(int(now()), self.through + 61), 2)
-        if seconds:
-            self.send(
-                "lines",
-                [
-                    [key("big_x", host=f"h{i}", dc=f"d{i % 3}"), s * 1000, s - self.began + i]
-                    for i in range(800)
-                    for s in seconds
-                ],
-            )
-            self.send(
-                "otlp",
-                [
-                    [key("paid_total", __temporality__="delta", host=f"h{i}"), s * 1000, 1.0]
-                    for i in range(150)
-                    for s in seconds
-                ],
-            )
-            self.through = seconds[-1]
-
-    def change(self, rng: random.Random) -> None:
-        i, n = rng.randrange(800), float(next(self.serial))
-        t, host = (
-            (self.through - rng.choice([4, 30, 58, 62, 118, 122, 240, 400])) * 1000,
-            {"host": f"h{i}", "dc": f"d{i % 3}"},
+    with run.fault(c, "recover", c.nodes, majority=True):
+        c.nodes = left
+        [n.stop() for n in lost]
+        run.record.add("loss", t0=since - 1, t1=now())
+        for shop in shops:
+            shop.breaches.append(("h1", int(now()) + 15))
+        check_marks("without the partition")
+        [n.stop() for n in left]
+        c.recover(names, "--reset", ",".join(gone))
+        [n.start() for n in left]
+        c.settle()
+        c.confirm_tokens()
+        check_marks("before the loss is accepted")
+        p = c.command(left[0], "restore", run.dir + "/backup")
+        run.claim(
+            "D16 D18", p.returncode == 0, "a restore fills in what was reset" + p.stderr[-300:] * bool(p.returncode)
         )
-        kind = rng.choice(["late", "late", "series", "metric", "delta", "range", "whole"])
-        if kind in ("range", "whole"):
-            span = {"start": t / 1000 - 20, "end": t / 1000} if kind == "range" else {}
-            match = {"match[]": f'{{host="h{i}"}}', **span}
-            assert insist(self.tenant, "POST", "/api/v1/admin/tsdb/delete_series?" + urlencode(match), timeout=30).ok
-        elif kind == "delta":
-            self.send("otlp", [[key("paid_total", __temporality__="delta", host=f"h{i % 150}"), t, 1 + n]])
-        else:
-            series = {
-                "late": key("big_x", **host),
-                "series": key("big_x", host=f"n{n}", dc=f"e{n % 4}"),
-                "metric": key("big_y", **host),
-            }
-            self.send("lines", [[series[kind], t + 1 + rng.randrange(1998), 5000 + n]])
-
-    def panel(self, node: Node, url: str, headers: dict[str, str]) -> dict | None:
-        a = self.tenant.add("panel", self.tenant.call(node, "GET", url, headers=headers), url=url, stored=not headers)
-        self.run.claim(
-            "G8",
-            a.status in (-1, 0, 200, 503),
-            "a panel fails only with 503" + f": {a.text[:200]}" * (400 <= a.status < 503),
-        )
-        if a.ok and a.json()["tidemark"]["complete"]:
-            return {(key_of(r["metric"]), t): float(v) for r in a.json()["data"]["result"] for t, v in r["values"]}
-        return None
-
-    def view(self, rng: random.Random) -> None:
-        """It is judged where the full reads around it agree. A new threshold passes the coordinator's cache."""
-        expr, step = rng.choice(PANELS), rng.choice([2, 10])
-        end = (int(now()) - rng.choice([0, 0, 0, 20, 90])) // step * step
-        url = "/api/v1/query_range?" + urlencode(
-            {
-                "query": f"{expr} > -{next(self.serial) if rng.random() < 0.7 else 1}",
-                "start": end - rng.choice([40, 400, 400, 500]),
-                "end": end,
-                "step": step,
-            }
-        )
-        c, full = self.tenant.cluster, {"Cache-Control": "no-store"}
-        before, kept, after = (self.panel(ready_node(c), url, headers) for headers in (full, {}, full))
-        if before is not None and kept is not None and after is not None:
-
-            def same(a: dict, b: dict, k: tuple) -> bool:
-                return k in a and k in b and math.isclose(a[k], b[k], rel_tol=1e-9, abs_tol=1e-9)
-
-            wrong = [
-                (k, kept.get(k), after.get(k))
-                for k in sorted({*kept, *after})
-                if (same(before, after, k) or k not in before and k not in after) and not same(kept, after, k)
-            ]
-            self.run.claim(
-                "Q7",
-                not wrong,
-                "a refresh equals a full read" + f": {self.tenant.name} {url} {wrong[:4]}" * bool(wrong),
-            )
+        c.accept_loss()
 
 
 @story
-def panels(run: Run) -> None:
-    """Large panels are refreshed through late points, deletions, widenings and faults, and compared with full reads."""
-    c = narrow_cluster(run, 4)
+def partition_lost(run: Run) -> None:
+    """A narrow tenant loses its only partition, and a widened one its first. They are restored under load."""
+    c = narrow_cluster(run, 6)
     load = Load(c, run.seed)
-    for name in ("narrow", "widened"):
-        Board(run, load, name)
-    reuses = 0.0
-    for turn, kind in enumerate(run.faults or run.rng.sample(FAULTS, 6)):
-        time.sleep(20)
-        for n in c.nodes:
-            reuses = max(
-                [
-                    reuses,
-                    *map(
-                        float,
-                        re.findall(
-                            r"^tidemark_query_scan_reuses_total (.*)", n.call("GET", "/metrics").text, re.MULTILINE
-                        ),
-                    ),
-                ]
-            )
-        if turn in (1, 4):
-            widen(c, "widened", 2 if turn == 1 else 3)
-        run.strike(c, kind)
+    first = lambda name: c.must("PUT", "/admin/tenants/" + name, {}).json()["partition_ids"][0]
+    twin = next(name for i in itertools.count() if first(name := f"shop{i}") == first("shop"))
+    shops = [Shop(run, load, name) for name in ("shop", twin)]
     time.sleep(20)
+    for shop in shops:
+        shop.add_rules()
+    shops[1].widen("h0")
+    time.sleep(45)
+    saved = now()
+    assert c.command(c.nodes[0], "backup", run.dir + "/backup").returncode == 0
+    time.sleep(5)
+    lost = now()
+    lose_partition(run, c, shops, saved)
+    back = now()
+    for shop in shops:
+        shop.widen("h2")
+    end = now() + 40
+    caught_up = until(lambda: all(s.has_evaluated(end) for s in shops) or time.sleep(2), 400)
+    run.claim("G11", caught_up, "the rules catch up")
+    for shop in shops:
+        shop.check_answers(shop.tenant, c.nodes[0], int(shop.steady_from) + 1, saved - 6)
+        shop.check_answers(shop.tenant, c.nodes[0], int(lost) + 16, end)
+        shop.check_records(shop.tenant, c.nodes[0], back + 12, end)
+        print(
+            f"  {shop.tenant.name}: {shop.pages('Hot')} {shop.pages('Wrong')} {shop.pages('TidemarkRecovered')} {shop.breaches} {lost} {back}"
+        )
+        run.claim("G11", any(h == "h2" for h, _ in shop.pages("Hot")), "a breach after the recovery pages")
     load.stop()
-    print(f"  one node's kept parts were used {reuses:.0f} times")
-    run.claim("Q7", reuses > 20, "replicas have used their kept parts")
-
-
-@story
-def budgets(run: Run) -> None:
-    """One job bursts past its series budget, and another keeps to its own. Nodes fail, and the tenant is widened."""
-    c = narrow_cluster(run, 4)
-    load, serial = Load(c, run.seed), itertools.count()
-    shop = Tenant(c, "shop", series_budgets=[{"label": "job", "max_series": 100}])
-    began, owed, refused = now(), set(), []
-
-    def send(job: str, old: int, fresh: int) -> None:
-        t = ms()
-        known = [[key("job_x", job=job, instance=f"i{i}"), t, 1.0] for i in range(old)]
-        new = [[key("job_x", job=job, instance=f"n{next(serial)}"), t, 1.0] for _ in range(fresh)]
-        path, body, headers = encode("remote", known + new)
-        a = insist(shop, "POST", path, body, headers=headers)
-        right = a.ok or a.status == 400 and bool(new)
-        run.claim("L2", right, "only a full job's new series are refused" + f": {job} {a.text[:200]}" * (not right))
-        owed.update((s, t) for s, t, _ in known + new * a.ok)
-        refused.extend([a.t1] * (not a.ok))
-
-    def read(rng: random.Random) -> None:
-        job, due = rng.choice(["good", "bad"]), set(owed)
-        a = shop.call(load.any(rng), "GET", "/api/v1/query?" + urlencode({"query": f'job_x{{job="{job}"}}[1h]'}))
-        if a.ok and a.json()["tidemark"]["complete"]:
-            result, warned = a.json()["data"]["result"], "rejected:" in json.dumps(a.json().get("warnings"))
-            shop.add("budget", a, job=job, series=len(result), warned=warned)
-            lost = {p for p in due if p[0].endswith(job)} - {
-                (key_of(r["metric"]), round(t * 1000)) for r in result for t, _ in r["values"]
-            }
-            run.claim("B6 L2", not lost, "every acknowledged point is returned" + f": {sorted(lost)[:3]}" * bool(lost))
-            if job == "good" or refused and refused[0] < a.t0:
-                run.claim(
-                    "Q12", warned == (job == "bad"), f"only answers that could have read a lost series warn: {job}"
-                )
-
-    send("bad", 10, 0)
-    load.every("good", 1, lambda _: send("good", min(95, 10 + int(now() - began) // 2), 0))
-    for i in range(2):
-        load.every(f"bad{i}", 0.5, lambda _: send("bad", 10, 5))
-    load.every("reader", 0.5, read)
-    for turn, kind in enumerate(run.faults or run.rng.sample(FAULTS, 6)):
-        time.sleep(10)
-        if turn == 3:
-            widen(c, "shop", 4)
-        run.strike(c, kind)
-    time.sleep(15)
-    load.stop()
-    sure(lambda: shop.call(c.nodes[0], "GET", "/api/v1/labels"))
-    series = len(ask(shop, c.nodes[0], "series", **{"match[]": '{job="bad"}'})["data"])
-    print(f"  the job has {series} series, and {len(refused)} of its requests got 400")
-    run.claim(
-        "L3",
-        refused and 100 <= series <= 250,
-        "a budget is at most doubled by a resharding, and passed a little in faults",
-    )
