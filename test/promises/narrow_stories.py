@@ -145,10 +145,12 @@ class Shop:
         widen(self.tenant.cluster, self.tenant.name, self.width)
 
     def pages(self, alert: str) -> set[tuple[str, float]]:
+        """Leaves out resolutions, which after a recovery are also sent for alerts that were only listed."""
         return {
             (p["labels"].get("host") or p["labels"].get("of"), millis(p["starts"]) / 1000)
             for p in recorded(self.run, "page")
             if (p["labels"].get("tenant"), p["labels"]["alertname"]) == (self.tenant.name, alert)
+            and millis(p["ends"]) / 1000 > p["t0"] + 3600
         }
 
     def has_evaluated(self, end: float) -> bool:
@@ -321,6 +323,7 @@ def partition_lost(run: Run) -> None:
     lost = now()
     lose_partition(run, c, shops, saved)
     back = now()
+    time.sleep(20)  # An alert that begins in the next two windows may be listed, and not paged.
     for shop in shops:
         shop.widen("h2")
     end = now() + 40
@@ -330,8 +333,9 @@ def partition_lost(run: Run) -> None:
         shop.check_answers(shop.tenant, c.nodes[0], int(shop.steady_from) + 1, saved - 6)
         shop.check_answers(shop.tenant, c.nodes[0], int(lost) + 16, end)
         shop.check_records(shop.tenant, c.nodes[0], back + 12, end)
-        print(
-            f"  {shop.tenant.name}: {shop.pages('Hot')} {shop.pages('Wrong')} {shop.pages('TidemarkRecovered')} {shop.breaches} {lost} {back}"
-        )
-        run.claim("G11", any(h == "h2" for h, _ in shop.pages("Hot")), "a breach after the recovery pages")
+        paged = until(lambda shop=shop: any(h == "h2" for h, _ in shop.pages("Hot")), 120)
+        run.claim("G11", paged, "a breach after the recovery pages")
+        told = {h for h, _ in shop.pages("Hot") | shop.pages("TidemarkRecovered")}
+        run.claim("G11", "h1" in told, "a breach during the recovery pages, or is listed")
+        run.claim("B1", not shop.pages("Wrong"), f"lost points page nobody {shop.pages('Wrong') or ''}")
     load.stop()
