@@ -20,6 +20,9 @@ PANELS = [
     "max(max_over_time(big_x[20s] offset 30s))",
     "avg by (dc) (rate(big_x[30s]))",
     "stddev(big_x)",
+    "sum(rate(pair_total[20s]))",
+    "sum by (job) (count_over_time(pair_total[10s]))",
+    "sum(pair_total)",
     "sum(increase(paid_total[20s]))",
     'sum({__name__=~"big_.*"})',
 ]
@@ -62,7 +65,20 @@ class Board:
                     for s in seconds
                 ],
             )
+            for half in "ab":
+                self.scrape(half, [s for s in seconds if s // 30 % 5 != "a b".index(half)], range(200))
             self.through = seconds[-1]
+
+    def scrape(self, half: str, seconds: list[int], targets: range) -> None:
+        """Each half of the pair is away for 30 s in every 150."""
+        points = [
+            [key(name, __replica__=half, job=f"j{i % 2}", instance=f"i{i}"), s * 1000 - 700 * (half == "b"), v]
+            for i in targets
+            for s in seconds
+            for name, v in (("up", 1), ("pair_total", s - self.began + (half == "a")))
+        ]
+        if points:
+            self.send("remote", points)
 
     def change(self, rng: random.Random) -> None:
         i, n = rng.randrange(800), float(next(self.serial))
@@ -70,11 +86,13 @@ class Board:
             (self.through - rng.choice([4, 30, 58, 62, 118, 122, 240, 400])) * 1000,
             {"host": f"h{i}", "dc": f"d{i % 3}"},
         )
-        kind = rng.choice(["late", "late", "series", "metric", "delta", "range", "whole"])
+        kind = rng.choice(["late", "late", "series", "metric", "delta", "range", "whole", "half", "half"])
         if kind in ("range", "whole"):
             span = {"start": t / 1000 - 20, "end": t / 1000} if kind == "range" else {}
             match = {"match[]": f'{{host="h{i}"}}', **span}
             assert insist(self.tenant, "POST", "/api/v1/admin/tsdb/delete_series?" + urlencode(match), timeout=30).ok
+        elif kind == "half":
+            self.scrape(rng.choice("ab"), list(range(t // 1000 - 40, t // 1000, 2)), range(i % 180, i % 180 + 20))
         elif kind == "delta":
             self.send("otlp", [[key("paid_total", __temporality__="delta", host=f"h{i % 150}"), t, 1 + n]])
         else:
