@@ -147,6 +147,7 @@
 - [The promise check at version 8](promise-check-at-version-8.md)
 - [The promise check at version 9](promise-check-at-version-9.md)
 - [Checking the promises during the fixes of 0.4](promise-check-of-0.4.md)
+- [The promise check of narrow tenants](promise-check-of-narrow-tenants.md)
 - [The promise check of the lane](promise-check-of-the-lane.md)
 - [The promise check with real senders](promise-check-with-real-senders.md)
 - [The promise check with sweeps](promise-check-with-sweeps.md)
