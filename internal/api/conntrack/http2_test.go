@@ -162,3 +162,40 @@ func TestAClientOfHTTP2CannotKeepCatchUpWaiting(t *testing.T) {
 		})
 	}
 }
+
+// The sender of such a request will back off and try again, so the watermark must wait for it (W1000).
+func TestAStreamIsSeenThoughItsClientHasGoneAndCannotBeAnswered(t *testing.T) {
+	for name, ahead := range map[string]func(*framer) error{
+		"behind a request": func(*framer) error { return nil },
+		"behind a ping":    func(f *framer) error { return f.WritePing(false, [8]byte{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const requests = 20
+			var seen atomic.Int32
+			stuck, free := make(chan struct{}), make(chan struct{})
+			in := serveHTTP2(t, func(_ http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/slow" {
+					close(stuck)
+					<-free
+				}
+				seen.Add(1)
+			})
+			f := dialHTTP2(t, in)
+			f.open(t, "/slow")
+			<-stuck
+			var packet bytes.Buffer // Of many small ones, the kernel would hold some back, and the reset would drop them.
+			f.Framer = http2.NewFramer(&packet, nil)
+			for range requests - 1 {
+				f.open(t, "/")
+				require.NoError(t, ahead(f))
+			}
+			_, err := packet.WriteTo(f.conn)
+			require.NoError(t, err)
+			require.NoError(t, f.conn.(*net.TCPConn).SetLinger(0))
+			require.NoError(t, f.conn.Close())
+			close(free)
+			require.True(t, catchesUp(t, in, time.Minute))
+			require.EqualValues(t, requests, seen.Load())
+		})
+	}
+}

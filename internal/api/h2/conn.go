@@ -40,6 +40,7 @@ type conn struct {
 	// plain is raw, or TLS over it.
 	raw, plain net.Conn
 	ctx        context.Context
+	cancel     context.CancelFunc
 	remote     string
 	tracker    Tracker
 	in         *bufio.Reader
@@ -54,6 +55,8 @@ type conn struct {
 	handlers             int
 	// established says that the server's settings have been sent, which must precede all else.
 	established, goingAway bool
+	// mute says that a write has failed, so that nothing more is sent.
+	mute bool
 	// window is what the client may still send. owed has been read or dropped, and not yet given back.
 	window, owed int
 	// sendWindow is the connection's, and streamSendWindow what a new stream begins with.
@@ -68,9 +71,9 @@ type conn struct {
 func newConn(ctx context.Context, s *Server, raw, plain net.Conn, tracker Tracker) *conn {
 	c := &conn{
 		server: s, raw: raw, plain: plain, tracker: tracker, remote: raw.RemoteAddr().String(),
-		ctx:     context.WithValue(ctx, http.LocalAddrContextKey, raw.LocalAddr()),
 		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamSendWindow: firstWindow, window: firstWindow,
 	}
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, http.LocalAddrContextKey, raw.LocalAddr()))
 	c.in = bufio.NewReader(plain)
 	c.reader, c.writer, c.encoder = http2.NewFramer(nil, c.in), http2.NewFramer(&c.out, nil), hpack.NewEncoder(&c.block)
 	c.reader.ReadMetaHeaders, c.reader.MaxHeaderListSize = hpack.NewDecoder(tableBytes, nil), maxHeaderBytes
@@ -82,6 +85,7 @@ func newConn(ctx context.Context, s *Server, raw, plain net.Conn, tracker Tracke
 // serve reads until the connection ends.
 func (c *conn) serve() {
 	defer c.server.forget(c)
+	defer c.cancel()
 	err := c.greet()
 	for err == nil {
 		var frame http2.Frame
@@ -89,7 +93,8 @@ func (c *conn) serve() {
 			err = c.handle(frame)
 		}
 		if ofStream, ok := errors.AsType[http2.StreamError](err); ok {
-			err = c.reset(ofStream)
+			c.reset(ofStream)
+			err = nil
 		}
 	}
 	c.tracker.BeforeClosing()
@@ -111,7 +116,7 @@ func (c *conn) greet() error {
 	defer c.mu.Unlock()
 	c.established = true
 	_ = c.plain.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
-	// Frames are written to a buffer, and are valid. So here and elsewhere only flush can fail.
+	// Frames are written to a buffer, and are valid. So here and elsewhere that cannot fail.
 	_ = c.writer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes},
@@ -122,7 +127,8 @@ func (c *conn) greet() error {
 		c.goingAway = false
 		c.sendAway()
 	}
-	return c.flush()
+	c.flush()
+	return nil
 }
 
 // end tells the client why the connection ends, if it may still be listening, and closes it.
@@ -137,7 +143,7 @@ func (c *conn) end(cause error) {
 	}
 	if c.established && (isProtocols || (errors.Is(cause, os.ErrDeadlineExceeded) && !c.goingAway)) {
 		_ = c.writer.WriteGoAway(c.lastServed, http2.ErrCode(code), nil)
-		_ = c.flush()
+		c.flush()
 	}
 	c.mu.Unlock()
 	_ = c.plain.Close()
@@ -175,10 +181,10 @@ func (c *conn) handle(frame http2.Frame) error {
 	case *http2.PushPromiseFrame:
 		err = http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		c.flush()
 	}
-	return c.flush()
+	return err
 }
 
 func (c *conn) handleHeaders(f *http2.MetaHeadersFrame) error {
@@ -286,7 +292,7 @@ func (c *conn) wakeSenders() {
 }
 
 // reset ends a stream for its client's mistake.
-func (c *conn) reset(why http2.StreamError) error {
+func (c *conn) reset(why http2.StreamError) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastSeen = max(c.lastSeen, why.StreamID)
@@ -294,7 +300,7 @@ func (c *conn) reset(why http2.StreamError) error {
 		s.abort(why)
 	}
 	_ = c.writer.WriteRSTStream(why.StreamID, why.Code)
-	return c.flush()
+	c.flush()
 }
 
 // goAway has the connection take no more requests, and end once those that it has are answered.
@@ -302,7 +308,7 @@ func (c *conn) goAway() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sendAway()
-	_ = c.flush()
+	c.flush()
 }
 
 // The methods below are called with mu held.
@@ -329,16 +335,20 @@ func (c *conn) consumed(bytes int) {
 	}
 }
 
-// flush sends the frames that have been written. If it fails, the reader does too.
-func (c *conn) flush() error {
-	if c.out.Len() == 0 {
-		return nil
+// flush sends the frames that have been written. If the client has gone, the reader still goes on to the end of what it
+// has sent: those requests will be sent again, which their handlers must learn.
+func (c *conn) flush() {
+	defer c.out.Reset()
+	if c.out.Len() == 0 || c.mute {
+		return
 	}
 	_ = c.plain.SetWriteDeadline(time.Now().Add(c.server.WriteTimeout))
 	_, err := c.plain.Write(c.out.Bytes())
-	if c.out.Reset(); err != nil {
-		_ = c.plain.SetReadDeadline(time.Unix(1, 0))
-		c.established, c.goingAway = false, true
+	if c.mute = err != nil; c.mute {
+		c.cancel()
 	}
-	return err
+	if errors.Is(err, os.ErrDeadlineExceeded) { // The client is still there, and may send for ever.
+		_ = c.plain.SetReadDeadline(time.Unix(1, 0))
+		c.goingAway = true
+	}
 }

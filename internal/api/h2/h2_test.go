@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -331,4 +332,67 @@ func FuzzFrames(f *testing.F) {
 			require.Equal(t, windowBytes, c.window+c.owed)
 		}
 	})
+}
+
+// A refused request is drained, which no budget is charged for (W1001).
+func TestStreamsThatStallKeepNoMemoryForWhatHasBeenRead(t *testing.T) {
+	read, hasRead := make(chan struct{}), make(chan struct{})
+	c := dial(t, start(t, newServer(func(_ http.ResponseWriter, r *http.Request) {
+		<-read
+		_, _ = io.CopyN(io.Discard, r.Body, windowBytes/2)
+		hasRead <- struct{}{}
+		_, _ = io.Copy(io.Discard, r.Body)
+	})))
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := live()
+	for id := uint32(1); id < 2*maxStreams; id += 2 {
+		c.open(id, "/", false)
+		for range windowBytes / 2 / frameBytes {
+			require.NoError(t, c.WriteData(id, false, make([]byte, frameBytes)))
+		}
+		c.sync()
+		read <- struct{}{}
+		<-hasRead
+	}
+	require.Less(t, live()-before, 8*windowBytes)
+}
+
+// A deafConn is a client to which nothing can be sent.
+type deafConn struct{ scriptedConn }
+
+func (c deafConn) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+// If its context went on, the intake would take the request for answered, and not wait for its retry.
+func TestARequestThatCannotBeAnsweredIsCancelled(t *testing.T) {
+	var script bytes.Buffer
+	client{Framer: http2.NewFramer(&script, nil)}.open(1, "/", true)
+	pipe, other := net.Pipe()
+	deaf := deafConn{scriptedConn{pipe, io.MultiReader(strings.NewReader(http2.ClientPreface), &script, pipe)}}
+	ended := errors.New("the handler was not called")
+	c := newConn(t.Context(), newServer(func(_ http.ResponseWriter, r *http.Request) {
+		ended = r.Context().Err()
+		_ = other.Close()
+	}), deaf, deaf, untracked{})
+	c.serve()
+	require.ErrorIs(t, ended, context.Canceled)
+}
+
+func TestAClientThatTakesNoAnswersLosesItsConnection(t *testing.T) {
+	s := newServer(digest)
+	s.WriteTimeout = time.Millisecond
+	pipe, other := net.Pipe()
+	go func() {
+		_, err := io.WriteString(other, http2.ClientPreface)
+		for f := http2.NewFramer(other, nil); err == nil; {
+			err = f.WritePing(false, [8]byte{})
+		}
+	}()
+	newConn(t.Context(), s, pipe, pipe, untracked{}).serve()
+	_, err := other.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

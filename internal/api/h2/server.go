@@ -8,6 +8,7 @@
 //   - A handler is called for a request at most once, and for none above the stream that a GOAWAY has named.
 //   - A connection holds windowBytes of bodies at most, and mostHandlers goroutines, whatever its client sends or resets.
 //   - The reader waits only for the client, and for Tracker.Begin. No handler can hold up another's frames.
+//   - Requests that arrived before their client hung up still reach the handler, though nothing can be sent any more.
 //   - A body that is cut short ends with an error that is neither io.EOF nor io.ErrUnexpectedEOF, and so does its context.
 package h2
 

@@ -105,9 +105,11 @@ func (s *stream) Read(p []byte) (int, error) {
 	}
 	n, _ := s.unread.Read(p)
 	s.consumed(n)
-	_ = c.flush() // If it fails, the stream is aborted.
-	if s.ended && s.unread.Len() == 0 {
-		s.unread = bytes.Buffer{}
+	if c.flush(); s.unread.Len() > 0 {
+		return n, nil
+	}
+	s.unread = bytes.Buffer{} // Otherwise each stream could keep the room of a whole window.
+	if s.ended {
 		return n, io.EOF
 	}
 	return n, nil
@@ -134,7 +136,7 @@ func (s *stream) finish(hasAnswer bool) {
 		s.abort(http.ErrBodyReadAfterClose)
 	}
 	c.handlers--
-	_ = c.flush()
+	c.flush()
 	c.lingerIfDone()
 }
 
@@ -188,7 +190,7 @@ func (s *stream) send() bool {
 			s.sendWindow, c.sendWindow = s.sendWindow-n, c.sendWindow-n
 			_ = c.writer.WriteData(s.id, !hasTrailers && n == int64(len(body)), body[:n])
 			body = body[n:]
-		} else if c.flush() != nil || !s.wait(deadline) || s.err != nil {
+		} else if c.flush(); c.mute || !s.wait(deadline) || s.err != nil {
 			return false
 		}
 	}
