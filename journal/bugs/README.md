@@ -354,6 +354,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
 - [W14: a new series of a known host was not awaited in that host's aggregate](w14-new-series-of-a-known-host.md)
 - [W150: the first host to miss its turn can page when most tenants are cut off **(open)**](w150-the-first-host-to-miss-its-turn.md)
+- [W1000: gRPC requests behind a failed write were never seen](w1000-grpc-requests-behind-a-failed-write.md)
 - [Y10: an import ended the wait for a sender whose node was lost](y10-import-ended-a-wait.md)
 
 ## Rules and the pager
@@ -857,6 +858,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T1470: a closed connection kept its turn at TLS handshakes](t1470-a-closed-connection-kept-its-turn.md)
 - [U800: while most of a partition's disks were full, those nodes' memory grew without bound](u800-full-disks-filled-memory.md)
 - [V900: resting connections all woke at once, and took a node over its memory](v900-resting-connections-all-woke-at-once.md)
+- [W1001: each stalled gRPC stream kept the memory of a window](w1001-a-stalled-stream-keeps-a-window.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
