@@ -12,6 +12,18 @@ named from the working directory. The unit is now a folder, and a namespace is t
 | Who owns a limit in `settings.yml`? | The team, whoever applies it | Otherwise one folder would mean two things, by the token |
 | CRLF | Becomes LF when a file is read | A template checked out on Windows would differ from the same one on Linux, and two CI jobs would undo each other |
 
+## What `--prune` may delete
+
+The first version refused only a folder with nothing in it, unless that had an entry called `rules` or `dashboards`. A second reader emptied a tenant with eight ordinary mistakes ([W1100](bugs/w1100-a-wrong-folder-emptied-a-tenant.md)).
+
+| Option | Verdict |
+|---|---|
+| An empty folder `rules` means "no rules" | Removed. A submodule that is not checked out, and jsonnet that is not built, look the same |
+| Refuse a folder that has no dashboards | A team that makes its dashboards in the UI could then prune its rules only by losing those. Such a folder now leaves them alone |
+| Refuse a folder that shares nothing with the tenant | Most tenants share the starter pack, so another team's folder would pass |
+| Refuse to delete over half of a kind, without `--force` | Chosen. A wrong folder that has half of the tenant's groups still deletes the others |
+| Record in the tenant which folder each thing came from | Exact, but a folder has no name that survives a checkout, and it needs a new stored format. Not tried |
+
 ## Tests of rules
 
 promtool refuses `cpu.load > 4` and `namespace:`. Prometheus's rule manager with our parser would have been less code, but would test another ruler than the one that pages. So a test runs `rules.Trial`, as a replay does.

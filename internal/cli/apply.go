@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +33,8 @@ type change struct {
 	Prunes bool `json:"prunes,omitempty"`
 
 	do func() error
+	// doubt is a reason to make none of the changes.
+	doubt error
 }
 
 func (ch change) what() string { return strings.TrimSpace(ch.Kind + " " + ch.Name) }
@@ -50,33 +50,40 @@ func actionFor(before, after string) string {
 }
 
 func applyCommand(c *invocation) *cobra.Command {
-	var prune bool
+	var p pruning
 	var external externalLabelsFlag
 	cmd := action("apply DIR", "Make a tenant's rules, dashboards, pager and settings like a folder", 1, 1, func(args []string) error {
-		return c.applyFolder(args[0], external, prune)
+		return c.applyFolder(args[0], external, p)
 	})
 	cmd.Long, cmd.Example = cmd.Short+".\n\n"+folderLayout, "  tidemark diff monitoring\n  tidemark apply monitoring --prune"
-	cmd.Flags().BoolVar(&prune, "prune", false, "also delete the rules and dashboards that the folder has no file for")
+	cmd.Flags().BoolVar(&p.prune, "prune", false, "also delete the rules and dashboards that the folder has no file for")
+	cmd.Flags().BoolVar(&p.force, "force", false, "let --prune delete most or all of the tenant's rules or dashboards")
 	return external.addTo(cmd)
 }
 
 func diffCommand(c *invocation) *cobra.Command {
-	var prune bool
+	var p pruning
 	var external externalLabelsFlag
 	cmd := action("diff DIR", "Show what apply --prune would change; exits with 3 if anything", 1, 1, func(args []string) error {
-		return c.diffFolder(args[0], external, prune)
+		return c.diffFolder(args[0], external, p)
 	})
 	cmd.Long = cmd.Short + ".\n\n" + folderLayout
-	cmd.Flags().BoolVar(&prune, "prune", true, "with =false, leave out the rules and dashboards that the folder has no file for")
+	cmd.Flags().BoolVar(&p.prune, "prune", true, "with =false, leave out the rules and dashboards that the folder has no file for")
+	cmd.Flags().BoolVar(&p.force, "force", false, "show what apply --prune --force would change")
 	return external.addTo(cmd)
 }
 
-func (c *invocation) diffFolder(root string, external externalLabelsFlag, prune bool) error {
-	changes, err := c.plan(root, external, false)
+func (c *invocation) diffFolder(root string, external externalLabelsFlag, p pruning) error {
+	changes, err := c.plan(root, external, p, false)
 	if err != nil {
 		return err
 	}
-	changes = slices.DeleteFunc(changes, func(ch change) bool { return ch.Prunes && !prune })
+	changes = slices.DeleteFunc(changes, func(ch change) bool { return ch.Prunes && !p.prune })
+	for _, ch := range changes {
+		if ch.doubt != nil {
+			fmt.Fprintln(c.log, "warning:", ch.doubt)
+		}
+	}
 	err = c.show(changes, func(t table) {
 		for _, ch := range changes {
 			switch {
@@ -97,14 +104,19 @@ func (c *invocation) diffFolder(root string, external externalLabelsFlag, prune 
 	return err
 }
 
-func (c *invocation) applyFolder(root string, external externalLabelsFlag, prune bool) error {
-	changes, err := c.plan(root, external, !prune)
+func (c *invocation) applyFolder(root string, external externalLabelsFlag, p pruning) error {
+	changes, err := c.plan(root, external, p, !p.prune)
 	if err != nil {
 		return err
 	}
+	for _, ch := range changes {
+		if ch.doubt != nil {
+			return fmt.Errorf("nothing was changed: %w", ch.doubt)
+		}
+	}
 	done := []change{}
 	for _, ch := range changes {
-		if ch.Prunes && !prune {
+		if ch.Prunes && !p.prune {
 			fmt.Fprintf(c.log, "kept %s, which the folder has no file for; --prune deletes it\n", ch.what())
 			continue
 		}
@@ -126,18 +138,22 @@ func (c *invocation) applyFolder(root string, external externalLabelsFlag, prune
 
 // plan returns the changes in the order in which they are safe: settings and receivers before the rules that need them.
 // If the plan is wary, it refuses to delete all the groups of a namespace.
-func (c *invocation) plan(root string, external externalLabelsFlag, wary bool) (changes []change, _ error) {
+func (c *invocation) plan(root string, external externalLabelsFlag, p pruning, wary bool) (changes []change, _ error) {
+	if p.force && !p.prune {
+		return nil, misuse("--force goes with --prune")
+	}
 	f, err := readFolder(root, external)
 	if err != nil {
 		return nil, err
 	}
-	isThere := func(name string) bool { _, err := os.Stat(filepath.Join(root, name)); return err == nil }
-	if f.isEmpty() && !isThere("rules") && !isThere("dashboards") {
-		return nil, fmt.Errorf("%s has nothing to apply. If the tenant is meant to have no rules, give it an empty folder rules. %s", root, folderLayout)
+	if f.isEmpty() && !p.force {
+		return nil, fmt.Errorf("%s has nothing to apply. %s", root, folderLayout)
 	}
 	changes = []change{}
 	for _, part := range []func(*folder) ([]change, error){
-		c.planSettings, c.planPager, func(f *folder) ([]change, error) { return c.planRules(f, wary) }, c.planDashboards,
+		c.planSettings, c.planPager,
+		func(f *folder) ([]change, error) { return c.planRules(f, p, wary) },
+		func(f *folder) ([]change, error) { return c.planDashboards(f, p) },
 	} {
 		more, err := part(f)
 		if err != nil {
@@ -188,9 +204,9 @@ func (c *invocation) planPager(f *folder) ([]change, error) {
 	}}, nil
 }
 
-func (c *invocation) planRules(f *folder, wary bool) (changes []change, _ error) {
+func (c *invocation) planRules(f *folder, p pruning, wary bool) (changes []change, _ error) {
 	running, err := c.runningRules()
-	if hasStatus(err, http.StatusForbidden) && wary && len(f.rules.ruleSet) == 0 {
+	if hasStatus(err, http.StatusForbidden) && !p.force && len(f.rules.ruleSet) == 0 {
 		return nil, nil // Nothing is to be done to rules, so their scope is not needed.
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the running rules: %w", err)
@@ -219,7 +235,7 @@ func (c *invocation) planRules(f *folder, wary bool) (changes []change, _ error)
 			Prunes: f.rules.ruleSet[d.Namespace] == nil, do: func() error { return c.applyChange(d) },
 		})
 	}
-	return changes, nil
+	return c.guard(changes, stockOfRules(f.rules.ruleSet, running), p), nil
 }
 
 // tidyJSON lays out JSON with its keys in order, so that only its meaning is compared.
@@ -238,7 +254,7 @@ func tidyJSON(text []byte) string {
 	return tidy.String()
 }
 
-func (c *invocation) planDashboards(f *folder) (changes []change, _ error) {
+func (c *invocation) planDashboards(f *folder, p pruning) (changes []change, _ error) {
 	var list struct{ Data []dashboardapi.Summary }
 	answer, err := c.sendPatiently(http.MethodGet, dashboardsPath+"?"+dashboardapi.OnlyCurrent, nil)
 	if err == nil {
@@ -269,11 +285,13 @@ func (c *invocation) planDashboards(f *folder) (changes []change, _ error) {
 			})
 		}
 	}
+	s := stock{noun: "dashboard", inFolder: len(f.dashboards), inTenant: len(etags)}
 	for _, id := range slices.Sorted(maps.Keys(etags)) {
 		if f.dashboards[id] == nil {
+			s.lost++
 			do := c.sending(http.MethodDelete, dashboardsPath+"/"+id, nil)
 			changes = append(changes, change{Action: "delete", Kind: "dashboard", Name: id, Prunes: true, do: do})
 		}
 	}
-	return changes, nil
+	return c.guard(changes, s, p), nil
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
+// secretSetting is a change by itself, whose values are not shown: any part of an address may be a credential.
+const secretSetting = "alertmanager_urls"
+
 // planSettings changes only the settings that the folder names. What a team may change is set as the team's, whoever
 // calls, so that a folder means one thing. The others need an administrator.
 func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
@@ -38,12 +41,14 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 			return nil, fmt.Errorf("reading the settings: %w", err)
 		}
 	}
-	teams, operators := tenant.Overrides{}, tenant.Overrides{}
+	teams, operators, secrets := tenant.Overrides{}, tenant.Overrides{}, tenant.Overrides{}
 	for name, value := range f.settings {
 		switch {
 		case isSettled(present, name, value):
 		case tenant.MayChange(name):
 			teams[name] = value
+		case isAdmin && name == secretSetting:
+			secrets[name] = value
 		case isAdmin:
 			operators[name] = value
 		default:
@@ -53,7 +58,7 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 	for _, part := range []struct {
 		path   string
 		values tenant.Overrides
-	}{{adminPath, operators}, {settingsPath, teams}} {
+	}{{adminPath, secrets}, {adminPath, operators}, {settingsPath, teams}} {
 		if len(part.values) > 0 {
 			changes = append(changes, c.changeOfSettings(part.path, present.Settings, part.values))
 		}
@@ -84,6 +89,9 @@ func (c *invocation) changeOfSettings(path string, present tenant.Settings, valu
 	names := slices.Sorted(maps.Keys(values))
 	body, _ := json.Marshal(values)
 	ch := change{Action: "update", Kind: "settings", Name: strings.Join(names, ", "), do: c.sending(http.MethodPut, path, body)}
+	if values[secretSetting] != nil {
+		return ch
+	}
 	for _, name := range names {
 		ch.Before += fmt.Sprintf("%s: %s\n", name, before[name])
 		ch.After += fmt.Sprintf("%s: %s\n", name, values[name])

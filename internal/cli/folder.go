@@ -130,7 +130,9 @@ func (f *folder) add(root, name string) error {
 		f.dashboards[path.Base(stem)] = text
 		return errors.Join(claim("the dashboard "+path.Base(stem)), dashboardapi.Check(path.Base(stem), text))
 	case ruletest.IsTest(text):
-		return nil
+		// If it had rules too and were passed over, --prune would delete them.
+		_, err := ruletest.Parse(text)
+		return err
 	}
 	return f.rules.parse(text, stem)
 }

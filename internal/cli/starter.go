@@ -33,7 +33,12 @@ func starterCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) starterPack() (starter.Pack, error) {
-	answer, err := get[struct{ Data starter.Pack }](c, starter.PackPath+"?url="+url.QueryEscape(c.cluster.URL))
+	address, err := url.Parse(c.cluster.URL)
+	if err != nil {
+		return starter.Pack{}, misuse("--url is not like https://tidemark.example")
+	}
+	address.User = nil // Its password is the caller's own token, which must not go to every host.
+	answer, err := get[struct{ Data starter.Pack }](c, starter.PackPath+"?url="+url.QueryEscape(address.String()))
 	return answer.Data, err
 }
 

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
@@ -74,4 +76,80 @@ func TestAFolderIsAppliedAlikeFromAnywhereAndPruned(t *testing.T) {
 	sh.run(t, "apply code --prune", 0, "deleted  rules rules/web/http/web", "deleted  dashboard db")
 	require.NotContains(t, m.must("GET", "/prometheus/config/v1/rules", "").body, "job:up")
 	sh.run(t, "diff code", 0)
+}
+
+// saveFolder makes a folder of files, by their paths in it.
+func saveFolder(t *testing.T, files map[string]string) string {
+	root := t.TempDir()
+	for name, text := range files {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(text), 0o644))
+	}
+	return root
+}
+
+func TestAWrongFolderPrunesNothing(t *testing.T) {
+	t.Parallel()
+	type files = map[string]string
+	sh := shell{node: start(t, 1).Nodes[0], env: []string{"TIDEMARK_TENANT=a"}}
+	group := func(name string) string {
+		return "groups: [{name: " + name + ", rules: [{alert: A, expr: up == 0}]}]\n"
+	}
+	rules := files{"rules/common.yml": group("common"), "rules/db.yml": group("db"), "rules/web.yml": group("web")}
+	rulesAnd := func(name, text string) files {
+		all := maps.Clone(rules)
+		all[name] = text
+		return all
+	}
+	const board = `{"title": "DB"}`
+	right := saveFolder(t, rulesAnd("dashboards/db.json", board))
+	for _, c := range []struct {
+		files files
+		exit  int
+		says  string
+	}{
+		{files{"rules/db.libsonnet": "{}"}, 1, "has nothing to apply"},
+		{files{"rules": "#!/usr/bin/make -f"}, 1, "has nothing to apply"},
+		{files{"dashboards/.gitkeep": ""}, 1, "has nothing to apply"},
+		{files{"config.yml": "# To do."}, 0, "kept 3 rule groups"},
+		{files{"db.json": board}, 0, "kept 3 rule groups"},
+		{files{"db.json": board, "rules": "../a link that was checked out as a file"}, 0, "kept 3 rule groups"},
+		{rules, 0, "kept 1 dashboard"},
+		{files{"rules/common.yml": group("common"), "rules/mail.yml": group("mail"), "settings.yml": "max_series: 1"}, 1, "2 of the tenant's 3 rule groups"},
+		{files{"mail.json": board}, 1, "1 of the tenant's 1 dashboard"},
+		{rulesAnd("rules/db.yml", group("db")+"tests: [{name: x}]\n"), 1, "rules/db.yml"},
+		{rulesAnd("rules/db.yml", "tests: [{name: x}]\n---\n"+group("db")), 1, "rules/db.yml"},
+	} {
+		t.Run(c.says, func(t *testing.T) {
+			sh.run(t, "apply "+right, 0)
+			require.NotContains(t, sh.run(t, "apply --prune "+saveFolder(t, c.files), c.exit, c.says), "updated")
+			sh.run(t, "diff "+right, 0)
+		})
+	}
+	sh.run(t, "diff "+saveFolder(t, rules), 0, "kept 1 dashboard")
+	sh.run(t, "diff "+saveFolder(t, files{"mail.json": board}), 3, "dashboard db", "--force")
+
+	// Groups that only move are not lost.
+	moved := saveFolder(t, files{"a/common.yml": group("common"), "a/db.yml": group("db"), "db.json": board})
+	sh.run(t, "apply --prune "+moved, 0, "created  rules a/db/db", "deleted  rules rules/db/db", "deleted  rules rules/web/web")
+	sh.run(t, "apply --force "+t.TempDir(), 2, "--prune")
+	sh.run(t, "apply --prune --force "+t.TempDir(), 0, "deleted  rules a/db/db", "deleted  dashboard db")
+}
+
+func TestTheCommandsForTeamsPrintNoCredential(t *testing.T) {
+	t.Parallel()
+	node := startGuarded(t, 1).Nodes[0]
+	sh := shell{node: node, env: []string{"TIDEMARK_TENANT=a", "TIDEMARK_TOKEN=" + adminToken}}
+	settings := func(key string) string {
+		return saveFolder(t, map[string]string{"settings.yml": "retention_days: 3\nalertmanager_urls: ['http://me:" + key + "@127.0.0.1:1']"})
+	}
+	first, second := settings("hush"), settings("hush2")
+	assert.NotContains(t, sh.run(t, "diff "+first, 3, "+retention_days: 3"), "hush")
+	assert.NotContains(t, sh.run(t, "apply --json "+first, 0, "alertmanager_urls"), "hush")
+	sh.run(t, "diff "+first, 0)
+	assert.Equal(t, "settings alertmanager_urls: a secret differs\n", sh.run(t, "diff "+second, 3))
+
+	withPassword := strings.Replace(node.URL, "//", "//me:"+adminToken+"@", 1)
+	sh.env = sh.env[:1]
+	assert.NotContains(t, sh.run(t, "starter agent prometheus --url "+withPassword, 0, "/api/v1/write"), adminToken)
 }
