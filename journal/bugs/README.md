@@ -1042,6 +1042,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W500: a slow series of one half is hidden until its next point](w500-a-slow-series-of-the-second-half.md)
 - [W600: a flush that overtakes the announcement of its tags doubles a sum **(open)**](w600-a-flush-before-its-announcement.md)
 - [W601: without `up`, a pair can still show a series beside its successor **(open)**](w601-a-pair-without-up-can-still-overlap.md)
+- [W1100: `apply --prune` with a wrong folder emptied a tenant](w1100-a-wrong-folder-emptied-a-tenant.md)
+- [W1101: `diff` and `starter agent` printed credentials](w1101-two-commands-printed-credentials.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
