@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
@@ -32,11 +33,12 @@ func (r *read) noteRejection(t *scan.Task) {
 		metric = named[0]
 	}
 	oldest := r.cfg.Clock.Now().Add(-r.retentionInForce()).UnixMilli()
-	matchers := t.Matchers
-	if r.tenant.TagKeys.Len() > 0 {
-		matchers = nil // A host's tags may give a series other labels than it was sent with.
+	found := rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT)
+	// A host's tags may give a series other labels than it was sent with.
+	if found != nil && len(found.Scope) > 0 && r.tenant.TagKeys.Len() == 0 {
+		found = rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT, regex.CompileSmall(t.Matchers)...)
 	}
-	if found := rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT, matchers...); found != nil {
+	if found != nil {
 		r.coverage.Rejection = found
 	}
 }

@@ -162,7 +162,7 @@ func (all Rejections) Latest(causes Causes, at int64) *Rejection {
 }
 
 // Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.
-// The matchers, which are optional, are those of the selector that reads it.
+// The matchers, which are optional, are those of the selector that reads it. They must be compiled.
 func (all Rejections) Affecting(metric string, minT, maxT int64, matchers ...*labels.Matcher) *Rejection {
 	for i, r := range slices.Backward(all) {
 		// A rule may give its output any labels, and a rejection that has lost its metrics has lost the recorded ones too.
