@@ -38,3 +38,19 @@ One node with the default settings, on a machine with a load of about 70. Each a
 From an empty tenant that was 174 to 196 s, with 50 to 70 s of waiting before the kill. Every panel of the dashboard had data for each agent.
 
 With 100,000 hosts of which 100 were dead, the list took 1.05 to 1.08 s in three calls. One evaluation of `HostDown` took 2.3 s, and found the 100. Those hosts had ten minutes of samples and not a day, so the first evaluation after a failover, which reads the whole day, was not measured.
+
+## Late hosts
+
+A second reader gave six tenants a few hosts each, all writing from one address every 15 s, on one node with the default settings. One run.
+
+| A host that | `HostDown` |
+|---|---|
+| Died | After 107 s |
+| Sent nothing for 90 s, and then its backlog | None |
+| Fell further and further behind, to 200 s | None in the five minutes that it was watched |
+| Died beside such a host | After 305 s, since it could have been in the same backlog |
+| Changed a label while its job's budget was full | After 107 s. `TidemarkSeriesRejected` had come at once |
+| Was 150 s behind from its first point, as with a slow clock | **A page, though it never stopped sending** |
+
+The last is [the first of the promise's assumptions](../docs/watermark.md#what-the-promise-assumes), a slow sender. No expression can spare it: in one window, such a host has the very samples of one that died 150 s ago.
+Only the ruler could tell them apart, by seeing that the last sample moves on from window to window. That is not built, so the alert's text and the manual name the cause.

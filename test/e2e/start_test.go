@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/localcluster"
@@ -116,4 +117,33 @@ func TestAnEmptyTenantGetsAPageForADeadHostByClicking(t *testing.T) {
 	callAs(t, "shop", "POST", asAdmin+"/alertmanager/api/v2/alerts", `[{"labels": {"alertname": "Other"}}, {"labels": {"alertname": "Slow", "team": "db"}}]`)
 	heard("/second", "Slow")
 	heard("/first", "Other")
+}
+
+func TestTheFormForAReceiverKeepsTheOtherRoutesAndHidesAKey(t *testing.T) {
+	t.Parallel()
+	b := browseOneNode(t)
+	// Alertmanager takes each of these as the text that it is, though YAML has a shorter form for it.
+	values := []string{"089012345678", "12345678901234567890", "12e34", "1_000", "+4912345", "2027-1-2", "0xAB", "yes"}
+	config := "route:\n  receiver: old\n  group_by:\n  routes:\n"
+	for _, value := range values {
+		config += "    - continue: true\n      match:\n        account: " + value + "\n"
+	}
+	document, err := json.Marshal(map[string]string{"alertmanager_config": config + "receivers: [{name: old}]\n"})
+	require.NoError(t, err)
+	callAs(t, "default", "POST", b.node+"/alertmanager/config", string(document))
+
+	b.open("/receivers")
+	b.sees(".receiver", "old")
+	b.fill("input[name=Name]", "007")
+	b.choose("select[name=Kind]", "pagerduty")
+	b.fill(`input[name="Integration key"]`, "hush")
+	assert.Equal(t, "password", eval[string](b, `document.querySelector('input[name="Integration key"]').type`))
+	b.fill(`input[name="Takes the alerts with"]`, "team=db")
+	b.click("button.add-receiver")
+	b.sees(".receiver", "007")
+	saved := callAs(t, "default", "GET", b.node+"/alertmanager/config", "")
+	for _, value := range values {
+		assert.Contains(t, saved, "account: "+value+"\n")
+	}
+	require.Contains(t, saved, "send_resolved: true")
 }

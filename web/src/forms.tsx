@@ -44,7 +44,8 @@ export function Input({
   placeholder,
   list,
   mistake,
-}: InputProps & { placeholder?: string; list?: string; mistake?: string }) {
+  secret,
+}: InputProps & { placeholder?: string; list?: string; mistake?: string; secret?: boolean }) {
   // The element keeps what is being typed, whatever is drawn meanwhile.
   const input = useRef<HTMLInputElement>(null);
   useLayoutEffect(() => void (input.current!.value = `${value ?? ""}`), [value]);
@@ -61,7 +62,8 @@ export function Input({
         name={label}
         spellcheck={false}
         onChange={(e) => set(e.currentTarget.value.trim())}
-        type="text"
+        type={(secret ? "password" : "text") as "text"}
+        autocomplete={secret ? "new-password" : undefined}
         placeholder={placeholder}
         list={list!}
         aria-invalid={!!mistake}

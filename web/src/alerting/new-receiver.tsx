@@ -95,6 +95,7 @@ export function NewReceiver({ first, done }: { first: boolean; done: () => void 
             key={key}
             {...{ label, placeholder }}
             wide={key.endsWith("url")}
+            secret={/_(key|password)$/.test(key)}
             value={values[key]}
             set={(text) => setValues((old) => ({ ...old, [key]: text }))}
           />

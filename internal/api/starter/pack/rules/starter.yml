@@ -17,7 +17,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} has sent nothing for {{ $value | humanizeDuration }}"
-          description: The host, its agent or its link is down. If it is gone for good, retire it on the Hosts page. It is forgotten after a day.
+          description: The host, its agent or its link is down, or its clock is minutes slow. If it is gone for good, retire it on the Hosts page. It is forgotten after a day.
   - name: hosts-resources
     interval: 1m
     rules:
