@@ -56,9 +56,9 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 			require.NotRegexp(t, "^/(api|admin|prometheus|debug|metrics)", path)
 			continue
 		}
-		if strings.HasPrefix(pattern, "GET /admin/usage") {
-			require.Equal(t, "usage", need, pattern)
-		} else if regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
+		isForBilling := pattern == "GET /admin/usage" || pattern == "GET /admin/usage/range"
+		require.Equal(t, isForBilling, need == "usage", pattern)
+		if !isForBilling && regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
 			require.Equal(t, "admin", need, pattern)
 		}
 		paths := []string{regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")}

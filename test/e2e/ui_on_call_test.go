@@ -42,6 +42,7 @@ func TestWhoeverIsOnCallSeesWhatFiresFirstAndNoClosedTab(t *testing.T) {
 	const rules = `[...document.querySelectorAll(".rule > div > b")].map(e => e.textContent).join()`
 	const links = `[...document.querySelectorAll("a.external")].map(e => e.href).join(" ")`
 	shows(rules, "Burning")
+	b.sees(".progress", "Evaluated through")
 	shows(links, "https://status.example/a?b=c https://wiki.example/1")
 	b.sees(".panel header", "45 rules in 5 groups")
 	shows(`document.querySelector("nav").textContent + document.querySelectorAll(".edit").length`, "ExploreDashboardsAlertsHostsTenant0")
