@@ -80,6 +80,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The simulation's truth, before a recording group's first window](the-phase-of-a-group-that-has-yet-to-run.md)
 - [The tests that changed with the lane](the-tests-of-the-lane.md)
 - [The tests of a leap's trial, and of the grace for short stops](the-trial-of-a-leap.md)
+- [The scope `usage`, and folded rules](the-usage-scope-and-folded-rules.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
 - [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
