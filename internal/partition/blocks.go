@@ -10,6 +10,10 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
+// CutDue returns the open period, and reports whether it should end. It goes by the time that dates the writes. The clock
+// can stand behind that, and would then look as if it had been set back.
+func (r *Replica) CutDue() (period uint64, due bool) { return r.shard.CutDue(r.watermark.Heard()) }
+
 // ProposeCut proposes to end a period, so that it can be sealed.
 func (r *Replica) ProposeCut(period uint64) {
 	cut := &partitionpb.CutEntry{Period: period}

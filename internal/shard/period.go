@@ -48,7 +48,7 @@ func (p *period) full(seriesInMemory int, mostNewSeries uint64) bool {
 	return p.points >= maxPeriodPoints || p.newSeries >= max(mostNewSeries, uint64(seriesInMemory)/2)
 }
 
-// CutDue returns the open period, and reports whether it should end. The time is the partition's clock.
+// CutDue returns the open period, and reports whether it should end. The time is that by which writes are dated.
 func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()

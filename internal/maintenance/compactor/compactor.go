@@ -179,7 +179,7 @@ func (c *Compactor) track(replicas map[*partition.Replica]*replica) []*replica {
 
 // cutIfDue does not wait for the outcome. A cut that is lost is proposed again, and one that comes twice does nothing.
 func (r *replica) cutIfDue() {
-	if period, due := r.Shard().CutDue(r.Watermark().Clock()); due && r.Status().Leading {
+	if period, due := r.CutDue(); due && r.Status().Leading {
 		r.ProposeCut(period)
 	}
 }
