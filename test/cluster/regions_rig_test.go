@@ -8,8 +8,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,11 +78,6 @@ func (a account) write(series ...prompb.TimeSeries) {
 	a.must("POST", "/api/v1/write", remoteWrite(series...), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 }
 
-func (a account) export(body string) {
-	a.t.Helper()
-	a.must("POST", "/v1/metrics", body, "Content-Type", "application/json")
-}
-
 type regionAnswer struct {
 	Data     struct{ Result []json.RawMessage }
 	Warnings []string
@@ -117,29 +110,6 @@ func (a account) awaitSame(other account, at time.Time, exprs ...string) {
 	}
 }
 
-type standbyStatus struct {
-	From    string
-	Tenants []struct {
-		Tenant, State string
-		AsOf          float64 `json:"as_of"`
-	}
-}
-
-// awaitCopied waits until the standby says that it has all that was acknowledged before the call.
-func (a account) awaitCopied() {
-	a.t.Helper()
-	now := float64(time.Now().UnixMilli()) / 1000
-	eventually(a.t, func(t *assert.CollectT) {
-		got := a.call("GET", "/admin/standby", "")
-		for _, s := range decode[standbyStatus](t, got).Tenants {
-			if s.Tenant == a.id && s.AsOf > now {
-				return
-			}
-		}
-		require.Fail(t, "it has not been copied", got.body)
-	})
-}
-
 func seriesAt(at time.Time, v float64, labels ...string) prompb.TimeSeries {
 	s := prompb.TimeSeries{Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: v}}}
 	for pair := range slices.Chunk(append([]string{"__name__"}, labels...), 2) {
@@ -148,68 +118,10 @@ func seriesAt(at time.Time, v float64, labels ...string) prompb.TimeSeries {
 	return s
 }
 
-// A fleet's hosts each report up and hot five times a second to some addresses, and keep what one has not taken.
-type fleet struct {
-	mu        sync.Mutex
-	dead, hot map[string]bool
-}
-
-var fleetHosts = []string{"a", "b", "c", "d"}
-
-func (f *fleet) set(which map[string]bool, host string, is bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	which[host] = is
-}
-
-// startFleet takes a token for each address.
-func startFleet(t *testing.T, tokens map[string]string) *fleet {
-	f := &fleet{dead: map[string]bool{}, hot: map[string]bool{}}
-	var senders sync.WaitGroup
-	t.Cleanup(senders.Wait)
-	var queues []chan []prompb.TimeSeries
-	for address, token := range tokens {
-		queue := make(chan []prompb.TimeSeries, 1<<16)
-		queues = append(queues, queue)
-		senders.Go(func() {
-			for series := range queue {
-				for len(queue) > 0 {
-					series = slices.Concat(series, <-queue)
-				}
-				for t.Context().Err() == nil && post(address, remoteWrite(series...), bearer(token)...).status/100 != 2 {
-					time.Sleep(100 * time.Millisecond)
-				}
-			}
-		})
+type standbyStatus struct {
+	From    string
+	Tenants []struct {
+		Tenant, State string
+		AsOf          float64 `json:"as_of"`
 	}
-	senders.Go(func() {
-		// A machine that stalls makes points late, and leaves none out.
-		for at := time.Now(); t.Context().Err() == nil; at = at.Add(200 * time.Millisecond) {
-			time.Sleep(time.Until(at))
-			series := f.scrape(at)
-			for _, queue := range queues {
-				queue <- series
-			}
-		}
-		for _, queue := range queues {
-			close(queue)
-		}
-	})
-	return f
-}
-
-func (f *fleet) scrape(at time.Time) (series []prompb.TimeSeries) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, host := range fleetHosts {
-		if heat := map[bool]float64{true: 1}[f.hot[host]]; !f.dead[host] {
-			series = append(series, seriesAt(at, 1, "up", "host", host), seriesAt(at, heat, "hot", "host", host))
-		}
-	}
-	return series
-}
-
-// pagesOf leaves out Tidemark's own notices, which depend on how slow the machine is.
-func pagesOf(h *webhook) []string {
-	return slices.Sorted(slices.Values(slices.DeleteFunc(h.history(), func(line string) bool { return strings.Contains(line, " Tidemark") })))
 }

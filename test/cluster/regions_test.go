@@ -1,13 +1,10 @@
 package cluster
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -70,35 +67,4 @@ func TestFollowingRefusesWrongInputAndAStandbyRefusesEdits(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, http.StatusNotFound, to.call("GET", "/admin/tenants/a", "").status)
 	})
-}
-
-// writeEverything gives a tenant each kind of point at some time.
-func writeEverything(a account, at time.Time) {
-	for i := range 20 {
-		host := fmt.Sprint(i)
-		a.write(
-			seriesAt(at, float64(i), "load", "host", host),
-			seriesAt(at.Add(-3*time.Hour), float64(i), "backfilled", "host", host),
-			seriesAt(at, 1, "paired", "host", host, "__replica__", "one"),
-			seriesAt(at, 2, "paired", "host", host, "__replica__", "two"),
-		)
-	}
-	for _, worker := range []int{1, 2, 1} {
-		a.export(order(worker, at))
-	}
-	latency := seriesAt(at, 0, "latency")
-	latency.Samples, latency.Histograms = nil, []prompb.Histogram{prompb.FromFloatHistogram(at.UnixMilli(), &histogram.FloatHistogram{
-		Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1, 2},
-	})}
-	a.write(latency)
-	a.must("POST", "/datadog/intake/", `{"internalHostname": "h", "host-tags": {"system": ["role:db"]}}`, "Content-Type", "application/json")
-	a.must("POST", "/datadog/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "queue", "host": "h", "points": [[%d, 50]]}]}`, at.Unix()),
-		"Content-Type", "application/json")
-	second := post(a.url, remoteWrite(seriesAt(at, -1, "load", "host", "0")), bearer(adminToken, "X-Scope-OrgID", a.id)...)
-	require.NotEqual(a.t, 2, second.status/100, "a second value for one time")
-}
-
-var everything = []string{
-	`latency[1d]`, `queue{role="db"}[1d]`, `load[1d]`, `backfilled[1d]`, `paired[1d]`, `paired{__replica__="one"}[1d]`, `paired{__replica__="two"}[1d]`,
-	`sum_over_time(orders[1d])`,
 }
