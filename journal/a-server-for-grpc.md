@@ -30,4 +30,38 @@ Each request still wakes a thread twice and finds its caches cold, so the intake
 ## How it was tried
 
 Go's client sends seeded bodies of up to 1 MiB on one connection, of which some are broken off and some never read, so a window that leaked would stop it. A fuzzer checks that the window adds up, whatever frames come.
-The cluster's tests use the OpenTelemetry SDK for Go. gRPC's C core, from Python, made 400 calls of up to 10,000 points on one connection, 100 at a time, and all 65,246 series were stored. `make check-agents` was not run.
+The cluster's tests use the OpenTelemetry SDK for Go. gRPC's C core, from Python, made 400 calls of up to 10,000 points on one connection, 100 at a time, and all 65,246 series were stored.
+
+## A second reader tried to break it
+
+**It stays.** The rule was set beforehand: if it broke in more than two places, `net/http` would come back. It broke in two, and `net/http` had the worse of them too.
+
+| Bug | With `net/http` |
+|---|---|
+| [W1000](bugs/w1000-grpc-requests-behind-a-failed-write.md): requests behind a failed write were never seen | The same |
+| [W1001](bugs/w1001-a-stalled-stream-keeps-a-window.md): a stalled stream kept a window's memory | Not tried. It frees a body's chunks as they are read |
+
+Both were found by reading. These found nothing more, in one run each:
+
+| Trial | Outcome |
+|---|---|
+| Python's client at one node: directly, through HAProxy by TCP and by HTTP/2, and through a Collector with gzip and zstd, with and without TLS. Each run had 200 calls at once, 50,000 points in one, pings, deadlines from 2 ms, wrong tokens, a pause of 3 s and a restart. One node had 128 MiB | Every acknowledged call was read back whole, and none hung |
+| `TestANodeIsKilled` and `TestNodesAreRestartedInTurn/prompt` of `make check-agents`, without Telegraf, before the fixes | Passed. The watermarks stayed 16 s behind |
+| Four clients that split their frames anywhere, ping, reset and hang up, with handlers that are slow to be seen, with and without TLS. Each round of `CatchUp` was compared with what the kernel had sent before it | None of 2,429 rounds passed a request. Without `hasUnseenStream`, the same check failed 100 times. It was a throwaway test |
+| 314,000 runs of the fuzzer | Passed |
+
+One node was then sent bad frames, beside one with `net/http` (c8a3432e). These are its goroutines and its MB of heap and stacks, from about 95 and 7 at rest:
+
+| Clients | Ours | `net/http` |
+|---|---|---|
+| Floods of pings, settings, empty `CONTINUATION` frames or endless headers, at most | 103, 8 | 104, 8 |
+| 300 idle | 398, 11 | 694, 18 |
+| 20, each with 64 calls and no window for the answers | 1,397, 31 | 1,415, 33 |
+| 20 that send beyond their window | 97, 15 | 134, 19 |
+| 20, each with 100 calls that stall | 1,397, 46 | 1,415, 55 |
+| 4, each with 3,000 calls that it resets | 103, 10 | 104, 12 |
+
+The goroutines went with their clients. Under the floods the watermark stayed within 17 s, and for broken calls it waited alike in both.
+
+Two differences are left. Headers for a stream below the client's highest are ignored, where `net/http` ends the connection; no lawful client sends them.
+And behind HAProxy in `mode http`, about 60 of 2,000 calls got `REFUSED_STREAM` in the run with the pause, against 0 and 1 with `net/http`. Senders retry those, and the manual says to balance by TCP.
