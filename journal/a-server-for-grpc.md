@@ -63,5 +63,7 @@ One node was then sent bad frames, beside one with `net/http` (c8a3432e). These 
 
 The goroutines went with their clients. Under the floods the watermark stayed within 17 s, and for broken calls it waited alike in both.
 
-Two differences are left. Headers for a stream below the client's highest are ignored, where `net/http` ends the connection; no lawful client sends them.
-And behind HAProxy in `mode http`, about 60 of 2,000 calls got `REFUSED_STREAM` in the run with the pause, against 0 and 1 with `net/http`. Senders retry those, and the manual says to balance by TCP.
+One difference is left: headers for a stream below the client's highest are ignored, where HTTP/2 wants the connection ended. No lawful client sends them.
+
+Behind HAProxy 2.6.12 in `mode http`, about 60 of 2,000 calls got `REFUSED_STREAM` in nearly every run with the pause, and in one of five with `net/http`. We suspected the limit on streams, and then that on handlers. Neither was reached.
+HAProxy had sent `RST_STREAM` for stream 0, for which HTTP/2 demands that the connection end. We did not find out why `net/http` meets that less often. Senders retry such calls, and the manual says to balance by TCP.

@@ -9,4 +9,13 @@ No run of `test/faults` is heavy enough for its nodes to sweep, so none reached 
 
 Their seeds, loads, faults, timing and limits are as they were. None of them had failed. What they lose is the calm node, whose connections each wait in a goroutine. The other runs keep that.
 
-Second reading: open.
+## The second reader's verdict
+
+As strict. b357df9e changes no seed, load, fault, limit or assertion, and adds one way to fail. With TLS, a request's departure is still timed around its own write.
+
+The handler is still covered, within these runs too. The reader saw `seed-1` and `overload` pass, and read their nodes' counters: the lane had taken 43 to 48% of each node's writes, and 51 to 56% had not been swept at all. No run asserts that share.
+
+Four kinds of fault now never meet a calm node: `restart-all`, `lossy`, `late-calls` and `old-catalog`. None of them turns on how a client's connection waits. Those that do still meet one:
+pauses in `pauses-in-a-row`, `single-node`, `seed-6` and `seed-10`, a refused tenant and a flood in the plan of `seed-7`, and rolling restarts in `upgrade`.
+
+`takeTheLane` picks runs by name, so one that is renamed leaves the lane without a word.
