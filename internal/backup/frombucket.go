@@ -46,7 +46,7 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	for id, record := range snapshot.Tenants {
 		// A copy lacks points, and so does whatever is restored from it.
 		r := record.Region
-		if record.Region = (tenant.Region{LostAt: max(r.LostAt, r.PeerGapAt, r.PromotedAt)}); r.Standby {
+		if record.Region = (tenant.Region{LostAt: max(r.LostAt, r.PeerGapAt, r.PromotedAt, r.Handover.At)}); r.Standby {
 			record.Region.LostAt = max(record.Region.LostAt, r.Began, c.Copied(id).AsOf)
 		}
 		snapshot.Tenants[id] = record

@@ -80,9 +80,9 @@ type Config struct {
 	SureTime func(context.Context, time.Duration) int64
 	// Ago returns the latest time that is surely so old. If it is nil, the Clock's date tells.
 	Ago func(time.Duration) int64
-	// Copies, if set, knows what a standby has. Recorded must then be set too, and returns the metrics that a tenant's rules write.
+	// Copies, if set, knows what a standby has. Recorded must then be set too, and is rules.Reaches of a tenant's groups.
 	Copies   Copies
-	Recorded func(tenant string) map[string]bool
+	Recorded func(tenant string) map[string]time.Duration
 	// Selected, if set, is told of each selector of a read that is no background work. It returns a Coverage.Notice.
 	// The matchers' regular expressions may not be compiled, so it must not call Matches.
 	Selected func(t *tenant.Tenant, matchers []*labels.Matcher, minT int64) string

@@ -29,6 +29,9 @@ func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Optio
 	}
 	l.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		r.fetched = true
+		if e.cfg.Copies != nil && e.cfg.Copies.IsStandby(tenant) {
+			r.uncopied = "incomplete: this cluster is a standby, and copies no exemplars"
+		}
 		if r.tenant == nil || len(s.Selectors) == 0 {
 			return nil
 		}

@@ -126,6 +126,8 @@ type Coverage struct {
 	RecoveredAt int64
 	// Uncopied, unless it is empty, is the warning that the tenant may lack points which another cluster has taken.
 	Uncopied string
+	// Behind is the part of the Notice which says that of an answer that is otherwise complete.
+	Behind string
 	// LatestRecovery is RecoveredAt, but is also set for background work, and once the loss has been accepted.
 	LatestRecovery int64
 	// AwaitsRestore says that background work has read a time of which a restore may still bring points.

@@ -93,8 +93,8 @@ type read struct {
 	recoveries []scan.Recovery
 	losses     []loss
 	// These are for a tenant that is or was a standby. See standby.go.
-	uncopied, copyNotice string
-	copiedThrough        int64
+	uncopied, shortRecords, copyNotice string
+	copiedThrough                      *int64
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// refines says that the answer may get a later watermark than the tenant's, and hold is what the nodes have said of that.
@@ -223,6 +223,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	if err := r.probeUnlessSmall(ctx, tasks); err != nil {
 		return nil, nil, err
 	}
+	r.noteCopiedWatermark()
 	for i := range tasks {
 		r.selectors = append(r.selectors, tasks[i].Matchers)
 		if r.tenant != nil {

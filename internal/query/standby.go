@@ -4,26 +4,26 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A copy of another cluster's tenant has what that had acknowledged by some time, and so all points up to its watermark then.
 // An answer that reaches beyond the watermark is incomplete. Any other can only lack backfill, and warns of that once the copy
-// is older than visibleWithin.
-
-// visibleWithin is how soon an acknowledged point is promised to show.
-const visibleWithin = 10 * time.Second
+// is behind.
 
 // Copies is what the catalog knows of a standby's tenants.
 type Copies interface {
 	IsStandby(id string) bool
 	Copied(id string) tenant.Copied
+	UnseenUntil() int64
 }
 
 // mayLackCopies is false for nearly all reads.
@@ -33,7 +33,7 @@ func (r *read) mayLackCopies() bool {
 
 // noteUncopied must precede the scan, since the copy goes on meanwhile.
 func (r *read) noteUncopied(task *scan.Task) {
-	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.Awaiting.Promoted {
+	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.Region.Handover.At != 0 {
 		r.noteRecordsOfGap(task)
 	}
 	if !r.mayLackCopies() {
@@ -45,13 +45,23 @@ func (r *read) noteUncopied(task *scan.Task) {
 	case r.tenant != nil && !r.tenant.Region.Standby:
 		r.noteGap(task, copied, isBeyond)
 	case r.tenant == nil && !r.cfg.Copies.IsStandby(r.id):
+		if at := r.cfg.Copies.UnseenUntil(); at != 0 {
+			r.uncopied = fmt.Sprintf("incomplete: this cluster was promoted at %s, and the old one may have a tenant of this name that was never copied; "+
+				"an administrator ends this mark by setting loss_accepted_until=%d for _default", dateOf(at), at/1000)
+		}
 	case copied.AsOf == 0:
 		r.uncopied = "incomplete: this cluster is a standby, and has yet to copy the tenant's points"
 	case isBeyond:
-		r.copiedThrough = copied.Through
 		r.uncopied = "incomplete: this cluster is a standby, and may lack the points after " + dateOf(copied.Through)
-	case r.cfg.Clock.Now().UnixMilli()-copied.AsOf > visibleWithin.Milliseconds():
+	case copied.IsBehind(r.cfg.Clock.Now()):
 		r.copyNotice = "this cluster is a standby, and lacks any backfill or deletion since " + dateOf(copied.AsOf)
+	}
+}
+
+// noteCopiedWatermark must precede the scan too. A standby's own watermark only says that no sender is on its way to it.
+func (r *read) noteCopiedWatermark() {
+	if r.copiedThrough == nil && r.mayLackCopies() && r.tenant != nil && r.tenant.Region.Standby {
+		r.copiedThrough = new(r.cfg.Copies.Copied(r.id).Through)
 	}
 }
 
@@ -70,27 +80,46 @@ func (r *read) noteGap(task *scan.Task, copied tenant.Copied, isBeyond bool) {
 	}
 }
 
-// noteRecordsOfGap outlasts the gap, since what rules have recorded without its points stays as it is.
+// noteRecordsOfGap outlasts the gap, since what rules have recorded without its points stays as it is. A selector that names no
+// metric, as that of a listing, is only warned.
 func (r *read) noteRecordsOfGap(task *scan.Task) {
-	wait := r.tenant.Awaiting
-	if until, _ := r.tenant.AwaitedUntil(); task.MaxT <= wait.MissingFrom || task.MinT > until || r.tenant.Settings.AcceptsLoss(wait.Since) {
+	handover := r.tenant.Handover()
+	if task.MaxT <= handover.From || r.tenant.Settings.AcceptsLoss(handover.At) {
 		return
 	}
-	for metric := range r.cfg.Recorded(r.id) {
-		if slices.ContainsFunc(task.Matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricName && m.Value == metric }) {
-			r.copyNotice = fmt.Sprintf("rules may have recorded %s without some points around the promotion at %s; "+
-				"an administrator ends this warning by setting loss_accepted_until=%d", metric, dateOf(wait.Since), wait.Since/1000)
+	names := regex.CompileSmall(slices.DeleteFunc(slices.Clone(task.Matchers), func(m *labels.Matcher) bool { return m.Name != model.MetricName }))
+	found := ""
+	for metric, reach := range r.cfg.Recorded(r.id) {
+		rulesOut := func(m *labels.Matcher) bool { return !m.Matches(metric) }
+		if task.MinT <= handover.To+reach.Milliseconds() && (found == "" || metric < found) && !slices.ContainsFunc(names, rulesOut) {
+			found = metric
 		}
+	}
+	if found == "" {
+		return
+	}
+	text := fmt.Sprintf("rules may have recorded %s without some points around the promotion at %s; "+
+		"an administrator ends this mark by setting loss_accepted_until=%d", found, dateOf(handover.At), handover.At/1000)
+	if len(names) > 0 {
+		r.shortRecords = "incomplete: " + text
+	} else {
+		r.copyNotice = text
 	}
 }
 
 func (r *read) coverUncopied() {
-	r.coverage.Notice = cmp.Or(r.copyNotice, r.coverage.Notice)
-	if r.uncopied != "" {
-		r.coverage.Complete, r.coverage.Uncopied = false, r.uncopied
+	c := &r.coverage
+	if c.Behind = r.copyNotice; c.Behind != "" {
+		c.Notice = strings.TrimSuffix(c.Behind+"; "+c.Notice, "; ")
 	}
-	if r.copiedThrough != 0 {
-		r.coverage.Watermark = min(r.coverage.Watermark, r.copiedThrough)
+	if r.uncopied != "" && r.shortRecords != "" {
+		r.uncopied += "; " + strings.TrimPrefix(r.shortRecords, "incomplete: ")
+	}
+	if text := cmp.Or(r.uncopied, r.shortRecords); text != "" {
+		c.Complete, c.Uncopied = false, text
+	}
+	if r.copiedThrough != nil {
+		c.Watermark = min(c.Watermark, *r.copiedThrough)
 	}
 }
 

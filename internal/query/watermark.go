@@ -33,7 +33,7 @@ func namesSource(m *labels.Matcher) bool {
 
 // finalHold returns what holds back a read that has fetched everything.
 func (r *read) finalHold() scan.Hold {
-	if !r.refines || !r.fetched {
+	if !r.refines || !r.fetched || r.copiedThrough != nil {
 		return scan.Hold{}
 	}
 	h := r.hold

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -261,7 +262,10 @@ func (s *share) repeat(ctx context.Context, t *tenant.Tenant, f *followed, parti
 	// The caller keeps a deletion from reaching a later tenant of the name.
 	ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation, Catalog: s.cfg.Catalog})
 	lacking := f.Deleted - t.Region.Repeated
-	if lacking < 0 || lacking > int64(len(f.Kept)) {
+	if lacking < 0 {
+		return errors.New("the other cluster has gone back to before it, and may lack points that are only here; " +
+			"promote the tenant here, or delete it here to have it copied again")
+	} else if lacking > int64(len(f.Kept)) {
 		return s.startAgain(ctx, t, f)
 	}
 	var again []wanted
@@ -287,6 +291,9 @@ func (s *share) repeat(ctx context.Context, t *tenant.Tenant, f *followed, parti
 
 // startAgain is for a tenant whose deletions are not all known. Its answers are marked before it loses any point.
 func (s *share) startAgain(ctx context.Context, t *tenant.Tenant, f *followed) error {
+	if at := t.Region.PeerGapAt; at != 0 && !t.Settings.AcceptsLoss(at) {
+		return errors.New("it is copied once the other cluster has filled in its gap, whose points may be only here")
+	}
 	s.cfg.Logger.Warn("a tenant is copied again from the beginning, since its deletions here and in the other cluster cannot be compared", "tenant", t.ID)
 	if err := s.change(ctx, catalog.RegionChange{Restart: t.ID}); err != nil {
 		return err

@@ -19,6 +19,9 @@ const stillAfter = 12 * time.Second
 // takeOver has the old cluster yield a share's promoted tenants and fills in their gaps, whenever it can be reached, until ctx ends.
 func (p *peer) takeOver(ctx context.Context, share int) {
 	for clock.Sleep(ctx, roundEvery) {
+		if share == 0 {
+			p.lookForUnseen(ctx)
+		}
 		promoted := p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool {
 			return t.Region.PromotedAt != 0 && t.Region.Peer == p.id && catalog.ShareOf(t.ID) == share
 		})
@@ -31,6 +34,20 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 			}
 		}
 	}
+}
+
+// lookForUnseen ends the mark on unknown names once the old cluster runs no tenant any more, or the loss has been accepted.
+func (p *peer) lookForUnseen(ctx context.Context) {
+	link := p.cfg.Catalog.Link()
+	if link == nil || link.UnseenUntil == 0 {
+		return
+	}
+	if p.cfg.Catalog.UnseenUntil() != 0 {
+		if hello, err := p.greet(ctx, *link); err != nil || hello.Cluster != p.id || len(hello.Tenants) > 0 {
+			return
+		}
+	}
+	_ = p.change(ctx, catalog.RegionChange{Seen: link.UnseenUntil}) // The next round tries again.
 }
 
 func (p *peer) askToYield(ctx context.Context, promoted []*tenant.Tenant) (map[string][]model.Partition, error) {
@@ -72,5 +89,5 @@ func (p *peer) fill(ctx context.Context, promoted []*tenant.Tenant, partitions m
 	if len(terms) == 0 {
 		return err
 	}
-	return errors.Join(err, p.change(ctx, catalog.RegionChange{Filled: terms}))
+	return errors.Join(err, p.change(ctx, catalog.RegionChange{Filled: terms, FilledAt: p.cfg.Clock.Now().UnixMilli()}))
 }

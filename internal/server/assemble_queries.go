@@ -21,7 +21,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
-		Recorded:        n.recordedMetrics,
+		Recorded:        n.watchReaches(),
 		Copies:          n.catalog,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,
@@ -46,8 +46,8 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	n.deleter = deleter
 	n.tasks = append(n.tasks, deleter.Run, deleter.ForgetRecent, deleter.MirrorRecent)
 	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
-		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent(watermarks),
-		Engine: n.trackQueries(engine), Metadata: metadataService, Clock: n.time.Checked(), Version: release.Name(), Watermark: n.watermarkBy(watermarks),
+		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent(watermarks), IsStandby: n.catalog.IsStandby,
+		Engine: n.trackQueries(engine), Metadata: metadataService, Clock: n.time.Checked(), Version: release.Name(), Watermark: n.shownWatermarkBy(watermarks),
 	})))
 	return engine
 }

@@ -92,7 +92,7 @@ func (n *node) assembleHistory(watermarks *heartbeat.Watermarks, engine *query.E
 	n.tasks = append(n.tasks, n.history.Run, func(ctx context.Context) error {
 		return watermarkapi.NoteWaits(ctx, watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time}, isMine, n.history)
 	})
-	n.serveAs(catalog.Query, historyapi.Routes(historyapi.Config{Engine: engine, Recorder: n.history, Clock: n.time}))
+	n.serveAs(catalog.Query, historyapi.Routes(historyapi.Config{Engine: engine, Recorder: n.history, Clock: n.time, Tenant: n.catalog.Tenant}))
 }
 
 func (n *node) insightConfig() insight.Config {

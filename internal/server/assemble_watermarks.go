@@ -21,7 +21,9 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.time,
 	})
 	n.tasks = append(n.tasks, n.proposer.Run)
-	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.time, Metrics: n.metrics})...)
+	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{
+		Watermarks: watermarks, Tenants: n.catalog, Bound: n.catalog.BoundWatermark, Clock: n.time, Metrics: n.metrics,
+	})...)
 	return watermarks
 }
 
@@ -42,6 +44,12 @@ func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Contex
 		}
 		return 0
 	}
+}
+
+// shownWatermarkBy is watermarkBy for answers, in which a standby gives the watermark that it has copied.
+func (n *node) shownWatermarkBy(watermarks *heartbeat.Watermarks) func(context.Context, string) int64 {
+	own := n.watermarkBy(watermarks)
+	return func(ctx context.Context, id string) int64 { return n.catalog.BoundWatermark(id, own(ctx, id)) }
 }
 
 // livingMembers returns the members that have a role, leaving out those that the catalog lists as dead.

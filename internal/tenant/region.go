@@ -1,6 +1,9 @@
 package tenant
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // A Region says how a tenant stands to the tenant of its name in another cluster. It is zero if there is none, and is kept
 // from cluster version 11. See journal/regions.md.
@@ -29,6 +32,8 @@ type Region struct {
 	PeerGapAt int64 `json:"peer_gap_at,omitempty"`
 	// PromotedAt is set from a promotion until the peer has yielded, and what was not Copied has been filled in.
 	PromotedAt int64 `json:"promoted_at,omitempty"`
+	// Handover is read through Tenant.Handover. A copy inherits it.
+	Handover Handover `json:"handover,omitzero"`
 
 	// Followed says that a standby has asked for the tenant. Deleted then counts its deletions of series. Kept has the latest,
 	// as encoded shard.Deletions, and LastEnded is the ID of the last.
@@ -44,6 +49,29 @@ type Copied struct {
 	AsOf int64 `json:"as_of,omitempty"`
 	// Through is the tenant's watermark there, as of then.
 	Through int64 `json:"through,omitempty"`
+}
+
+// IsBehind reports whether the copy may lack a point that is promised to show by now.
+func (c Copied) IsBehind(now time.Time) bool {
+	const visibleWithin = 10 * time.Second
+	return now.UnixMilli()-c.AsOf > visibleWithin.Milliseconds()
+}
+
+// A Handover spans the promotions whose loss had not been accepted at the latest, which was At. Between From and To the rules of
+// either cluster may have lacked points that the other had.
+type Handover struct {
+	From int64 `json:"from,omitempty"`
+	To   int64 `json:"to,omitempty"`
+	At   int64 `json:"at,omitempty"`
+}
+
+// Handover is zero if the tenant has never been promoted.
+func (t *Tenant) Handover() Handover {
+	handover := t.Region.Handover
+	if until, _ := t.AwaitedUntil(); t.Awaiting.Promoted {
+		handover.To = max(handover.To, until)
+	}
+	return handover
 }
 
 // Seed returns that by which the tenant's series are hashed, given the cluster's. A copy keeps its original's, since that

@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/history/historypb"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const maxEvents = 10_000
@@ -57,6 +58,7 @@ type Config struct {
 	Engine   *query.Engine
 	Recorder *history.Recorder
 	Clock    clock.Clock
+	Tenant   func(id string) (*tenant.Tenant, bool)
 }
 
 // Routes returns the endpoint.
@@ -110,7 +112,9 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 		a.Warnings = append(a.Warnings, "incomplete: "+fmt.Sprintf(format, args...))
 	}
 	date := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
-	if !coverage.Complete {
+	if coverage.Uncopied != "" {
+		a.Warnings = append(a.Warnings, coverage.Uncopied)
+	} else if !coverage.Complete {
 		warn("some partitions do not answer, so changes of state may be missing")
 	}
 	if coverage.ExpiredUntil > start {
@@ -118,6 +122,11 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	}
 	if coverage.Notice != "" {
 		a.Warnings = append(a.Warnings, coverage.Notice)
+	}
+	if t, ok := cfg.Tenant(id); ok && t.Region.Standby {
+		warn("this cluster is a standby, and copies no history of waits, silences and notifications")
+	} else if ok && t.Region.Handover.At > max(0, start) {
+		warn("waits, silences and notifications before the promotion at %s are in the other cluster", date(t.Region.Handover.At))
 	}
 	kept, err := cfg.Recorder.Read(ctx, id)
 	if err != nil {

@@ -49,6 +49,9 @@ func (a api) metadata(q *request) (*response, error) {
 	r := &response{coverage: &query.Coverage{
 		Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant),
 	}}
+	if a.IsStandby != nil && a.IsStandby(q.tenant) {
+		r.coverage.Complete, r.coverage.Uncopied = false, "incomplete: this cluster is a standby, and copies no metadata"
+	}
 	all := found.Descriptions
 	if !q.filter.IsZero() {
 		ever := query.Search{MinT: math.MinInt64, MaxT: math.MaxInt64}

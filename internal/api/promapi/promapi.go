@@ -53,6 +53,8 @@ type Config struct {
 	Clock     clock.Clock
 	// Doubt, if set, returns why Clock may be wrong for a tenant. It may first wait for that to pass.
 	Doubt func(ctx context.Context, tenant string) error
+	// IsStandby, if set, reports whether a tenant is a copy of another cluster's.
+	IsStandby func(tenant string) bool
 	// Version names this build.
 	Version string
 }

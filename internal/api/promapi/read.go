@@ -34,6 +34,8 @@ func (a api) remoteRead(q *request) (*response, error) {
 	r.coverage = &coverage
 	if err == nil && !coverage.Complete {
 		err = errors.New(incomplete(&coverage))
+	} else if err == nil && coverage.Behind != "" {
+		err = errors.New(coverage.Behind)
 	}
 	return r, err
 }

@@ -96,3 +96,19 @@ func RefuseEdits(routes []rest.Route, isStandby func(id string) bool) {
 		}
 	}
 }
+
+// RefuseOldPagers has a pager's lists of alerts and silences, which have no place for a warning, refuse while a standby is behind.
+func RefuseOldPagers(routes []rest.Route, isBehind func(id string) bool) {
+	for i, route := range routes {
+		if !strings.HasPrefix(route.Pattern, "GET /alertmanager/api/v2/alerts") && !strings.HasPrefix(route.Pattern, "GET /alertmanager/api/v2/silence") {
+			continue
+		}
+		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, id string) {
+			if isBehind(id) {
+				rest.Fail(w, http.StatusServiceUnavailable, "this cluster is a standby, and its copy of the pager is out of date; `tidemark status` says why")
+			} else {
+				route.Serve(w, r, id)
+			}
+		}
+	}
+}

@@ -156,7 +156,7 @@ func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	answer(w, r, watermark, statuses, warningsAbout(statuses, current, true), func() {
+	answer(w, r, watermark, statuses, a.warningsAbout(tenant, statuses, current, true), func() {
 		list := jsonList{w: w}
 		fmt.Fprint(w, `"alerts":[`)
 		for _, alert := range alerts {
@@ -188,7 +188,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	answer(w, r, watermark, statuses, warningsAbout(statuses, current, !f.excludeAlerts), func() {
+	answer(w, r, watermark, statuses, a.warningsAbout(tenant, statuses, current, !f.excludeAlerts), func() {
 		if next != nil {
 			fmt.Fprintf(w, `"groupNextToken":%q,`, base64.RawURLEncoding.EncodeToString([]byte(position(next))))
 		}
@@ -253,7 +253,10 @@ func writeJSON(w io.Writer, v any) {
 }
 
 // warningsAbout says in what ways an answer is incomplete. current tells whether its list of groups is sure to be up to date.
-func warningsAbout(statuses []ruler.GroupStatus, current, listsAlerts bool) (warnings []string) {
+func (a api) warningsAbout(tenant string, statuses []ruler.GroupStatus, current, listsAlerts bool) (warnings []string) {
+	if t, ok := a.catalog.Tenant(tenant); ok && t.Region.Standby {
+		warnings = append(warnings, "incomplete: this cluster is a standby, so the rules and their state are a copy, and may be out of date")
+	}
 	if missing := partitionsOf(statuses, unknown); len(missing) > 0 {
 		warnings = append(warnings,
 			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))

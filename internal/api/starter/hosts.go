@@ -102,7 +102,8 @@ type census struct {
 func (c *census) note(coverage query.Coverage) {
 	warning := ""
 	if !coverage.Complete {
-		c.result.Complete, warning = false, "incomplete: some partitions do not answer, so hosts may be missing, and none is called dead"
+		cause := cmp.Or(coverage.Uncopied, "incomplete: some partitions do not answer")
+		c.result.Complete, warning = false, cause+", so hosts may be missing, and none is called dead"
 	} else if coverage.Rejection != nil {
 		warning = coverage.Rejection.Warning()
 	}

@@ -57,7 +57,7 @@ func (cfg Config) held(w http.ResponseWriter, r *http.Request, _ string) {
 	calls.SetLimit(concurrentCalls)
 	for i, t := range page {
 		calls.Go(func() error {
-			answer.Tenants[i] = HeldTenant{t.ID, statusOf(r.Context(), t, cfg.Watermarks.Explain)}
+			answer.Tenants[i] = HeldTenant{t.ID, cfg.statusOf(r.Context(), t, cfg.Watermarks.Explain)}
 			return nil
 		})
 	}

@@ -42,7 +42,7 @@ func NoteWaits(ctx context.Context, cfg Config, isMine func(*tenant.Tenant) bool
 		for i, t := range held {
 			reason, detail := cmp.Or(waiting[t.ID], someWait), ""
 			if i < maxExplained && asking.Err() == nil {
-				if causes := statusOf(asking, t, cfg.Watermarks.Explain).HeldBy; len(causes) > 0 {
+				if causes := cfg.statusOf(asking, t, cfg.Watermarks.Explain).HeldBy; len(causes) > 0 {
 					reason, detail = someWait+": "+causes[0].Summary, " ("+rpc.Anonymize(causes[0].Detail)+")"
 				}
 			}

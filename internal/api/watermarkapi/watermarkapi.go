@@ -52,6 +52,8 @@ type Config struct {
 	Watermarks Watermarks
 	Tenants    Tenants
 	Clock      clock.Clock
+	// Bound, if set, is catalog.Catalog.BoundWatermark.
+	Bound func(id string, own int64) int64
 	// Metrics, if set, gets the metrics of delay.
 	Metrics prometheus.Registerer
 
@@ -151,7 +153,7 @@ func (cfg Config) lookUp(w http.ResponseWriter, r *http.Request, id string) (Sta
 	case t == nil:
 		cluster := cfg.Tenants.Cluster()
 		t = tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions)
-		return statusOf(r.Context(), t, cfg.Watermarks.Preview), true
+		return cfg.statusOf(r.Context(), t, cfg.Watermarks.Preview), true
 	}
 	return cfg.rounds.share(t, func() Status {
 		if latest, ok := cfg.Tenants.Tenant(id); ok && latest.Generation == t.Generation {
@@ -176,7 +178,7 @@ func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
 }
 
 func (cfg Config) status(ctx context.Context, t *tenant.Tenant) Status {
-	status := statusOf(ctx, t, cfg.Watermarks.Explain)
+	status := cfg.statusOf(ctx, t, cfg.Watermarks.Explain)
 	var waits []watermark.Wait
 	if w, lasts := watermark.RestoredWait(t, cfg.Clock.Now().UnixMilli()); lasts && w.Reason == watermark.ReasonRestored {
 		waits = append(waits, w)
@@ -196,8 +198,11 @@ func (cfg Config) status(ctx context.Context, t *tenant.Tenant) Status {
 // An explainer is Watermarks.Explain or Watermarks.Preview.
 type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 
-func statusOf(ctx context.Context, t *tenant.Tenant, explain explainer) Status {
+func (cfg Config) statusOf(ctx context.Context, t *tenant.Tenant, explain explainer) Status {
 	mark, causes := explain(ctx, t)
+	if cfg.Bound != nil {
+		mark = cfg.Bound(t.ID, mark)
+	}
 	status := Status{
 		Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds,
 		OverSeriesLimit: t.Settings.OverSeriesLimit, RejectedMetrics: t.Settings.RejectedMetrics,

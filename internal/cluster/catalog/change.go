@@ -377,6 +377,9 @@ func (s *state) configure(c Configure) error {
 	if inherits {
 		record = TenantRecord{Spans: predecessor.Spans, ShardSize: predecessor.ShardSize, Generation: predecessor.Version}
 	}
+	if !exists && s.Link != nil {
+		record.Region.LostAt = s.Link.UnseenUntil
+	}
 	record.Overrides = record.Overrides.Merge(c.Overrides)
 	settings, err := s.settings(record)
 	if err != nil {

@@ -26,11 +26,12 @@ type Document struct {
 
 // A Profile is the part of a Document that goes into the tenant's record, and its tokens.
 type Profile struct {
-	Tenant string `json:"tenant"`
-	Term   uint64 `json:"term,omitempty"`
-	LostAt int64  `json:"lost_at,omitempty"`
-	GapAt  int64  `json:"gap_at,omitempty"`
-	Seed   uint64 `json:"seed"`
+	Tenant   string          `json:"tenant"`
+	Term     uint64          `json:"term,omitempty"`
+	LostAt   int64           `json:"lost_at,omitempty"`
+	GapAt    int64           `json:"gap_at,omitempty"`
+	Seed     uint64          `json:"seed"`
+	Handover tenant.Handover `json:"handover,omitzero"`
 	// Record has only the fields that mean the same in any cluster, and the Generation.
 	Record   TenantRecord     `json:"record"`
 	Settings *tenant.Settings `json:"settings"`
@@ -58,7 +59,7 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 			d := Document{Groups: s.RuleGroups[id], Pager: s.Pagers[id], Deleted: t.Region.Deleted, Kept: t.Region.Kept, Of: t}
 			d.Profile = Profile{
 				Tenant: id, Term: t.Region.Term, LostAt: max(t.LatestLoss(), t.Region.LostAt), Settings: &t.Settings, Tokens: tokens[id],
-				Seed: t.Seed(s.InitialCluster.Cluster.Seed), GapAt: max(t.Region.PromotedAt, t.Region.PeerGapAt),
+				Seed: t.Seed(s.InitialCluster.Cluster.Seed), GapAt: max(t.Region.PromotedAt, t.Region.PeerGapAt), Handover: t.Handover(),
 				Record: TenantRecord{Overrides: record.Overrides, Generation: record.Generation}.withNotesOf(record),
 			}
 			if t.Deletions.Last != t.Region.LastEnded {
@@ -167,7 +168,7 @@ func (s *state) mirrorProfile(m Mirror) error {
 	if !exists {
 		*r = tenant.Region{Standby: true, Peer: s.Link.Cluster, Generation: p.Record.Generation, Repeated: m.Repeated, Seed: p.Seed, Began: m.At}
 	}
-	r.Term, r.LostAt, r.PeerGapAt, r.Sum = p.Term, max(r.LostAt, p.LostAt), p.GapAt, m.Sum
+	r.Term, r.LostAt, r.PeerGapAt, r.Handover, r.Sum = p.Term, max(r.LostAt, p.LostAt), p.GapAt, p.Handover, m.Sum
 	_ = s.setTenant(id, record) // The settings have just been checked.
 	s.retentionsVersion = s.Version
 	s.mirrorTokens(id, p.Tokens)

@@ -33,6 +33,8 @@ type Link struct {
 	// Tenants, in order, are those that are followed, unless All are. A link to none lasts until those that were promoted have been filled in.
 	All     bool     `json:"all,omitempty"`
 	Tenants []string `json:"tenants,omitempty"`
+	// UnseenUntil is when All were promoted, for as long as the other cluster may have tenants of which this one has not heard.
+	UnseenUntil int64 `json:"unseen_until,omitempty"`
 
 	Shares [Shares]Progress `json:"shares,omitzero"`
 }
@@ -70,6 +72,10 @@ type RegionChange struct {
 	Repeated map[string]int64  `json:"repeated,omitempty"`
 	Restart  string            `json:"restart,omitempty"`
 	Filled   map[string]uint64 `json:"filled,omitempty"`
+	// FilledAt goes with Filled. The other cluster's rules had stopped by then.
+	FilledAt int64 `json:"filled_at,omitempty"`
+	// Seen ends the Link's UnseenUntil of that time.
+	Seen int64 `json:"seen,omitempty"`
 
 	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, how many
 	// deletions need not be kept for it.
@@ -139,6 +145,24 @@ func (c *Catalog) Copied(id string) tenant.Copied {
 	return read(c, func(s *state) tenant.Copied { return s.copied(id) })
 }
 
+// UnseenUntil is the Link's until the default settings accept that loss, and otherwise 0. A tenant that is made meanwhile has it as its LostAt.
+func (c *Catalog) UnseenUntil() int64 {
+	if link := c.Link(); link != nil && link.UnseenUntil != 0 && !c.Template().AcceptsLoss(link.UnseenUntil) {
+		return link.UnseenUntil
+	}
+	return 0
+}
+
+// BoundWatermark lowers this cluster's own watermark of a tenant to the one that it has copied, if it is a standby.
+func (c *Catalog) BoundWatermark(id string, own int64) int64 {
+	return read(c, func(s *state) int64 {
+		if s.isStandby(id) {
+			return min(own, s.copied(id).Through)
+		}
+		return own
+	})
+}
+
 func (s *state) copied(id string) tenant.Copied {
 	t := s.tenants[id]
 	if t == nil {
@@ -178,7 +202,12 @@ func (s *state) changeRegions(c RegionChange) error {
 	case c.Restart != "":
 		s.editCopy(c.Restart, func(r *tenant.Region) { r.Current, r.Copied = false, tenant.Copied{} })
 	case c.Filled != nil:
-		s.endGaps(c.Filled)
+		s.endGaps(c.Filled, c.FilledAt)
+	case c.Seen != 0:
+		if link := *s.Link; link.UnseenUntil == c.Seen {
+			link.UnseenUntil, s.Link = 0, &link
+			s.dropIdleLink()
+		}
 	default:
 		return invalid("the change is empty")
 	}
@@ -262,7 +291,7 @@ func (s *state) uncover(id string) {
 }
 
 func (s *state) dropIdleLink() {
-	if s.Link == nil || s.Link.All || len(s.Link.Tenants) > 0 {
+	if s.Link == nil || s.Link.All || len(s.Link.Tenants) > 0 || s.Link.UnseenUntil != 0 {
 		return
 	}
 	for _, t := range s.tenants {
@@ -303,20 +332,28 @@ func (s *state) promote(c Promote) error {
 		record.Awaiting = tenant.Awaiting{MissingFrom: min(r.Copied.Through, c.At), Since: c.At, Promoted: true}
 		record.Samplings = record.Samplings.Ended(c.At, func(uint64) bool { return true })
 		t := *s.tenants[id]
+		if r.Handover.At == 0 || t.Settings.AcceptsLoss(r.Handover.At) {
+			r.Handover = tenant.Handover{From: c.At}
+		}
+		r.Handover.From, r.Handover.At = min(r.Handover.From, record.Awaiting.MissingFrom), c.At
 		t.Region, t.Awaiting, t.Samplings = record.Region, record.Awaiting, record.Samplings
 		s.Tenants[id], s.tenants[id] = record, &t
 	}
 	s.RulesVersion = s.Version
+	if c.Tenant == "" && s.Link != nil && s.Link.All {
+		link := *s.Link
+		link.UnseenUntil, s.Link = c.At, &link
+	}
 	s.uncover(c.Tenant)
 	s.dropIdleLink()
 	return nil
 }
 
-func (s *state) endGaps(terms map[string]uint64) {
+func (s *state) endGaps(terms map[string]uint64, at int64) {
 	for id, term := range terms {
 		s.editRegion(id, func(r *tenant.Region) {
 			if r.Term == term {
-				r.PromotedAt = 0
+				r.PromotedAt, r.Handover.To = 0, max(r.Handover.To, at)
 			}
 		})
 	}
@@ -330,7 +367,7 @@ func (s *state) yield(peer uint64, all []Yield) {
 			continue
 		}
 		yielded := tenant.Region{Standby: true, Term: y.Term, Peer: peer, Generation: y.Successor, Copied: y.Copied, LostAt: record.Region.LostAt}
-		yielded.Seed, yielded.Began = record.Region.Seed, y.Copied.AsOf
+		yielded.Seed, yielded.Began, yielded.Handover = record.Region.Seed, y.Copied.AsOf, record.Region.Handover
 		if y.Repeated != record.Region.Deleted {
 			yielded.Repeated, yielded.Copied = -1, tenant.Copied{}
 		}

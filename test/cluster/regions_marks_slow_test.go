@@ -1,0 +1,229 @@
+//go:build slow
+
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// twoRegions are two single nodes with the tenant a, and the link by which the second reaches the first.
+type twoRegions struct {
+	old, next           account
+	oldShell, nextShell shell
+	first               *localcluster.Cluster
+	cut, heal           func()
+	follow              func()
+}
+
+func startTwoRegions(t *testing.T) twoRegions {
+	first, standby := startRegion(t, 1, 2), startRegion(t, 1, 4)
+	link := startSwitch(t, first)
+	r := twoRegions{
+		old: account{t, first.Nodes[0].URL, "a"}, next: account{t, standby.Nodes[0].URL, "a"},
+		oldShell: administering(first.Nodes[0]), nextShell: administering(standby.Nodes[0]),
+		first: first, heal: func() { link.to.Store(first) },
+	}
+	r.cut = func() {
+		link.to.Store(nil)
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "does not answer")
+		})
+	}
+	r.follow = func() {
+		r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0)
+		r.next.awaitCopied()
+	}
+	r.old.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1, "retry_horizon_seconds": 2}`)
+	return r
+}
+
+func (a account) readRemotely(metric string, until time.Time) answer {
+	q := &prompb.Query{EndTimestampMs: until.UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: metric}}}
+	body, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{q}}).Marshal()
+	return a.call("POST", "/api/v1/read", string(snappy.Encode(nil, body)))
+}
+
+func (a account) awaitFilled() {
+	a.t.Helper()
+	eventually(a.t, func(t *assert.CollectT) {
+		require.Empty(t, decode[standbyStatus](t, a.call("GET", "/admin/standby", "")).Tenants)
+	})
+}
+
+func TestEveryWayToReadAStandbySaysWhatItLacks(t *testing.T) {
+	t.Parallel()
+	r, past := startTwoRegions(t), time.Now().Add(-time.Hour)
+	r.old.write(seriesAt(past, 1, "up", "host", "a"))
+	equip(r.old, startWebhook(t))
+	r.old.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: A, expr: "late > 0"}]}`)
+	r.follow()
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, r.next.readRemotely("up", past).status)
+		require.Equal(t, http.StatusOK, r.next.call("GET", "/alertmanager/api/v2/silences", "").status)
+	})
+
+	r.cut()
+	r.old.write(seriesAt(past, 1, "up", "host", "b"))
+	eventually(t, func(t *assert.CollectT) {
+		_, got := r.next.ask(t, "up", past)
+		require.Contains(t, fmt.Sprint(got.Warnings), "lacks any backfill")
+	})
+	for _, path := range []string{
+		"query?query=up", "series?match[]=up", "labels", "label/host/values", "status/tsdb", "metadata", "query_exemplars?query=up",
+		"alerts", "rules", "alerts/history", fmt.Sprint("alerts/history?start=0&end=", past.Unix()), "hosts",
+	} {
+		got := r.next.call("GET", "/api/v1/"+path, "")
+		assert.Contains(t, got.body, `"complete":false`, path)
+		assert.Contains(t, got.body, "standby", path)
+	}
+	for _, got := range []answer{
+		r.next.readRemotely("up", past), r.next.call("GET", "/alertmanager/api/v2/alerts", ""), r.next.call("GET", "/alertmanager/api/v2/silences", ""),
+	} {
+		assert.Equal(t, http.StatusServiceUnavailable, got.status)
+		assert.Contains(t, got.body, "standby")
+	}
+	type marked struct{ Watermark float64 }
+	asOf := decode[standbyStatus](t, r.next.call("GET", "/admin/standby", "")).Tenants[0].AsOf
+	assert.LessOrEqual(t, decode[marked](t, r.next.call("GET", "/api/v1/watermark", "")).Watermark, asOf)
+	for _, path := range []string{fmt.Sprint("query?query=up&time=", past.Unix()), "query?query=1", "metadata", "alerts"} {
+		assert.LessOrEqual(t, decode[struct{ Tidemark marked }](t, r.next.call("GET", "/api/v1/"+path, "")).Tidemark.Watermark, asOf, path)
+	}
+
+	r.nextShell.run(t, "promote", 0)
+	assert.Equal(t, http.StatusServiceUnavailable, r.next.readRemotely("up", past).status)
+	assert.Equal(t, http.StatusOK, r.next.call("GET", "/alertmanager/api/v2/silences", "").status)
+	r.nextShell.run(t, fmt.Sprint("tenant set _default loss_accepted_until=", time.Now().Unix()), 0)
+	assert.Equal(t, http.StatusOK, r.next.readRemotely("up", past).status)
+	assert.Contains(t, r.next.call("GET", "/api/v1/alerts/history?start=0", "").body, "notifications")
+}
+
+func TestRecordsThatReadAPromotionsGapAreMarkedInBothClusters(t *testing.T) {
+	t.Parallel()
+	r := startTwoRegions(t)
+	r.old.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
+		{record: "sold:1h", expr: "sum(sum_over_time(sold[1h])) or vector(0)"}, {record: doubled, expr: "2 * sold:1h"}]}`)
+	r.follow()
+	r.cut()
+	r.old.write(seriesAt(time.Now(), 5, "sold"))
+	r.nextShell.run(t, "promote", 0)
+	// Each takes a part of one time's deltas, and one half of a pair.
+	at := time.Now()
+	for i, a := range []account{r.old, r.next} {
+		a.export(order(i+1, at))
+		a.export(order(3, at))
+		a.write(seriesAt(at, float64(i), "paired", "__replica__", fmt.Sprint(i)))
+	}
+	// The hour that the rule reads still has the gap when the wait for the senders is over.
+	short := time.Now().Add(5 * time.Second)
+	eventually(t, func(t *assert.CollectT) {
+		got, _ := r.next.ask(t, fmt.Sprintf("timestamp(doubled) > %d and doubled == 0", short.Unix()+1), time.Now())
+		require.Len(t, got, 1)
+	})
+	requireMarked := func(a account) {
+		t.Helper()
+		for _, expr := range []string{`sold:1h[1s]`, `doubled[1s]`, `{__name__=~"sold:.*"}[1s]`} {
+			_, got := a.ask(t, expr, short.Add(time.Second))
+			assert.False(t, got.Tidemark.Complete, expr)
+			assert.Contains(t, fmt.Sprint(got.Warnings), "rules may have recorded", expr)
+		}
+		assert.Equal(t, http.StatusServiceUnavailable, a.readRemotely("doubled", short).status)
+	}
+	requireMarked(r.next)
+	_, later := r.next.ask(t, "doubled", short.Add(2*time.Hour))
+	assert.Empty(t, later.Warnings)
+
+	r.heal()
+	r.next.awaitFilled()
+	requireMarked(r.next)
+	r.oldShell.run(t, "follow --from-token "+adminToken+" --from "+r.next.url, 0)
+	r.old.awaitSame(r.next, at, `sum(sum_over_time(orders[1h])) == 3`, `paired{__replica__="0"}`, `paired{__replica__="1"}`, `paired`)
+	r.old.awaitCopied()
+	requireMarked(r.old)
+	r.oldShell.run(t, "promote", 0)
+	requireMarked(r.old)
+	r.oldShell.run(t, fmt.Sprint("tenant set a loss_accepted_until=", time.Now().Unix()), 0)
+	_, accepted := r.old.ask(t, "doubled", short)
+	assert.Empty(t, accepted.Warnings)
+}
+
+func TestAnOldClusterThatFollowsAtOnceKeepsThePointsOfTheGap(t *testing.T) {
+	t.Parallel()
+	r, at := startTwoRegions(t), time.Now().Add(-time.Minute)
+	r.old.write(seriesAt(at, 1, "copied"), seriesAt(at, 1, "deleted"))
+	r.follow()
+	r.cut()
+	r.old.write(seriesAt(at, 1, "uncopied"))
+	// For this the old cluster has to be emptied and copied again.
+	r.old.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
+	r.nextShell.run(t, "promote", 0)
+	r.heal()
+	eventually(t, func(t *assert.CollectT) {
+		r.oldShell.run(t, "follow --from-token "+adminToken+" --from "+r.next.url, 0)
+	})
+	r.next.awaitFilled()
+	got, _ := r.next.ask(t, "uncopied", at)
+	require.Len(t, got, 1)
+	r.old.awaitSame(r.next, at, "copied", "uncopied", "deleted")
+}
+
+func TestAStandbyKeepsWhatAFirstClusterWithAnOldDiskHasLost(t *testing.T) {
+	t.Parallel()
+	r, at, earlier := startTwoRegions(t), time.Now().Add(-time.Minute), t.TempDir()
+	n := r.first.Nodes[0]
+	whileStopped := func(do func() error) {
+		r.first.Stop()
+		require.NoError(t, do())
+		require.NoError(t, n.Start())
+		require.NoError(t, r.first.WaitReady(patiently(t)))
+	}
+	r.old.write(seriesAt(at, 1, "deleted"))
+	r.follow()
+	whileStopped(func() error { return os.CopyFS(earlier, os.DirFS(n.Data)) })
+	r.old.write(seriesAt(at, 1, "lost"))
+	r.old.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
+	r.next.awaitCopied()
+	whileStopped(func() error { return errors.Join(os.RemoveAll(n.Data), os.CopyFS(n.Data, os.DirFS(earlier))) })
+	eventually(t, func(t *assert.CollectT) {
+		if kept, _ := r.next.ask(t, "lost", at); len(kept) > 0 {
+			r.nextShell.run(t, "status", 3, "has gone back")
+		}
+	})
+	kept, _ := r.next.ask(t, "lost", at)
+	require.Len(t, kept, 1)
+
+	r.next.must("DELETE", "/admin/tenants/a", "")
+	r.next.awaitSame(r.old, at, `{__name__=~"lost|deleted"}`)
+}
+
+func TestATenantThatWasNeverCopiedIsMarkedAfterAPromotion(t *testing.T) {
+	t.Parallel()
+	r, at := startTwoRegions(t), time.Now()
+	r.follow()
+	r.cut()
+	account{t, r.old.url, "newcomer"}.write(seriesAt(at, 1, "up"))
+	r.nextShell.run(t, "promote", 0)
+	isComplete := func(t require.TestingT, id string) bool {
+		_, got := account{r.next.t, r.next.url, id}.ask(t, "up", at)
+		return got.Tidemark.Complete
+	}
+	require.False(t, isComplete(t, "newcomer"))
+	account{t, r.next.url, "newcomer"}.write(seriesAt(time.Now(), 1, "later"))
+	require.False(t, isComplete(t, "newcomer"))
+
+	r.old.must("DELETE", "/admin/tenants/newcomer", "")
+	r.heal()
+	eventually(t, func(t *assert.CollectT) { require.True(t, isComplete(t, "nobody")) })
+	require.False(t, isComplete(t, "newcomer"))
+}
