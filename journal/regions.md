@@ -60,6 +60,23 @@ While both are up and cut apart, both page. Nothing can prevent that without a t
 - **Two clusters could both yield,** if the old one was promoted again while a request to yield was on its way. Each promotion raises a term, and a tenant yields only to a higher one.
 - **A tap that kept 15 s never let the stand-in catch up.** Catching up reads at least a minute, which took about 25 s. By then the tap had moved on, and it began again, at a lag of 20 to 33 s. No small test showed that. A tap now keeps what its slowest reader lacks, within a 32nd of the node's memory.
 
+## What a second tester found
+
+All of it showed on two single nodes, and has a test in `test/cluster/regions_marks_slow_test.go` that failed before.
+
+| Fault | Now |
+|---|---|
+| **Lost points.** An old cluster that had deleted series during the cut is emptied when it follows. Told to follow within the 12 s before the gap is filled, it emptied itself first. The new cluster then filled in nothing, and ended the mark | It waits until the other's gap has ended |
+| **Lost points.** A first cluster that came back with an older disk counted fewer deletions than the standby, which emptied the tenant to match, with the only copy of the newer points | The standby stops, and asks for `promote` or a deletion |
+| A cut-off standby gave its own watermark, which goes on with its clock, in `/api/v1/watermark` and in all answers that did not reach beyond the copy | It gives the copied one |
+| Remote read, rules, alerts, silences, metadata and exemplars said nothing | Marked, or refused where there is no place for a mark |
+| A record of `sum_over_time(x[1h])` is short for an hour after the gap, but warned only up to the end of the wait, only if named exactly, and only in the promoted cluster | The mark lasts as far as the rule reaches, through other rules too. It is copied with the tenant, so it outlasts going back |
+| A tenant that was made during the cut had complete, empty answers after the promotion | Unknown names are marked, as after a recovery of the catalog |
+
+We weighed leaving records unmarked when the gap is filled before the rules' wait ends, as in a planned promotion. But early passes record during the wait, and we could not show that they miss nothing, so every promotion marks them.
+
+With a real Alertmanager for both clusters and the first one killed, an open alert did not page again, a breach of half a second just before the kill paged once, and so did a host that died afterwards. The `--from-token` was in no answer of the 88 GET routes, no log at level debug, no backup and no bucket.
+
 ## Lag and cost
 
 The stand-in: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second, on six nodes with 512 partitions. The standby had three nodes and 64 partitions, behind a proxy that added 80 ms to each round trip. All shared 14 cores of a crowded machine. In one run, following was stopped and begun three times, and each figure is from 15 s. The lag is `lag_seconds`, asked ten times a second.
@@ -78,6 +95,7 @@ The first copy, of about three minutes of points, took 80 s. **Catching up after
 ## What is left
 
 - **Moving a tenant is not built.** Following and promoting a tenant while both clusters are up comes close: the old one yields within a second, and the gap is filled about 15 s later. A move would yield first and promote last, so that there is no gap and no second page, and the old cluster would have to pass on writes and queries.
-- What rules record from the gap is not evaluated again once that is filled. Answers warn of it.
+- What rules record from the gap is not evaluated again once that is filled. Answers are marked, by the rules as they are now.
 - A yield does not bind the old cluster's nodes that are cut off from its catalog.
-- No test promotes with an outside Alertmanager, and none has run on more than one machine.
+- A first cluster that has gone back and then makes as many deletions as it had lost looks unchanged, and those are not repeated. One that has gone back without a deletion is not noticed, and the standby has more than it.
+- No test in CI promotes with an outside Alertmanager, and none has run on more than one machine.
