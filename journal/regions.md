@@ -72,6 +72,7 @@ All of it showed on two single nodes, and has a test in `test/cluster/regions_ma
 | Remote read, rules, alerts, silences, metadata and exemplars said nothing | Marked, or refused where there is no place for a mark |
 | A record of `sum_over_time(x[1h])` is short for an hour after the gap, but warned only up to the end of the wait, only if named exactly, and only in the promoted cluster | The mark lasts as far as the rule reaches, through other rules too. It is copied with the tenant, so it outlasts going back |
 | A tenant that was made during the cut had complete, empty answers after the promotion | Unknown names are marked, as after a recovery of the catalog |
+| **A lost page.** An `--alertmanager` is known by its place, so a standby took its own for one that had the open pages. An alert that ended before the next repeat reached it only as resolved, though the old one may have died within its `group_wait` | Deliveries of the last five minutes to such an Alertmanager are left out of the copy, and made again. A shared one takes that as a repeat |
 
 We weighed leaving records unmarked when the gap is filled before the rules' wait ends, as in a planned promotion. But early passes record during the wait, and we could not show that they miss nothing, so every promotion marks them.
 
@@ -98,4 +99,4 @@ The first copy, of about three minutes of points, took 80 s. **Catching up after
 - What rules record from the gap is not evaluated again once that is filled. Answers are marked, by the rules as they are now.
 - A yield does not bind the old cluster's nodes that are cut off from its catalog.
 - A first cluster that has gone back and then makes as many deletions as it had lost looks unchanged, and those are not repeated. One that has gone back without a deletion is not noticed, and the standby has more than it.
-- No test in CI promotes with an outside Alertmanager, and none has run on more than one machine.
+- No test in CI promotes with a real Alertmanager, and none has run on more than one machine.

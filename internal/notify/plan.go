@@ -36,6 +36,13 @@ func (c *Client) destinationID(destination string) uint64 {
 	return xxh3.HashString(destination)
 }
 
+// MayBeLostWithCluster reports whether a delivery may still be waiting in one of the cluster's Alertmanagers. Another cluster may
+// have a different one in that place, which would take a resolution and notify nobody.
+func MayBeLostWithCluster(d rulestate.Delivery, now int64) bool {
+	const mostPlaces = 1 << 10
+	return d.To <= mostPlaces && !d.Resolved && now-d.At < maxShown.Milliseconds()
+}
+
 // A plan is what one destination is to be told now.
 type plan struct {
 	// firing are to be sent as firing for the first time, and resolved as resolved. repeats have been taken and still fire.

@@ -228,6 +228,7 @@ func (s *share) followedOf(d *document) (*followed, error) {
 	}
 	f := &followed{document: withoutTexts(*d), generation: t.Generation, term: t.Region.Term, isCopy: true, adopted: map[model.Partition]uint64{}}
 	f.mapping = rulestate.Mapping{Groups: map[uint64]rulestate.Place{}, First: t.Layout.First()}
+	f.mapping.IsDoubted = func(d rulestate.Delivery) bool { return notify.MayBeLostWithCluster(d, s.cfg.Clock.Now().UnixMilli()) }
 	here := groupsByName(c.RuleGroups(t.ID))
 	for _, g := range d.Groups {
 		if own := here[[2]string{g.Namespace, g.Name}]; own != nil {

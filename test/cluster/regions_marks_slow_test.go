@@ -3,10 +3,13 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,7 +31,10 @@ type twoRegions struct {
 }
 
 func startTwoRegions(t *testing.T) twoRegions {
-	first, standby := startRegion(t, 1, 2), startRegion(t, 1, 4)
+	return linkRegions(t, startRegion(t, 1, 2), startRegion(t, 1, 4))
+}
+
+func linkRegions(t *testing.T, first, standby *localcluster.Cluster) twoRegions {
 	link := startSwitch(t, first)
 	r := twoRegions{
 		old: account{t, first.Nodes[0].URL, "a"}, next: account{t, standby.Nodes[0].URL, "a"},
@@ -226,4 +232,43 @@ func TestATenantThatWasNeverCopiedIsMarkedAfterAPromotion(t *testing.T) {
 	r.heal()
 	eventually(t, func(t *assert.CollectT) { require.True(t, isComplete(t, "nobody")) })
 	require.False(t, isComplete(t, "newcomer"))
+}
+
+// startAlertmanagerStandIn keeps the end of the first alert A that it is sent.
+func startAlertmanagerStandIn(t *testing.T) (url string, firstEnd *atomic.Pointer[time.Time]) {
+	firstEnd = new(atomic.Pointer[time.Time])
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []struct {
+			Labels map[string]string
+			EndsAt time.Time
+		}
+		_ = json.NewDecoder(r.Body).Decode(&alerts) // A request for the status has none.
+		for _, a := range alerts {
+			if a.Labels["alertname"] == "A" {
+				firstEnd.CompareAndSwap(nil, &a.EndsAt)
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, firstEnd
+}
+
+// The first cluster's Alertmanager may have been lost with the page still in its group_wait.
+func TestAStandbysOwnAlertmanagerHearsARecentPageBeforeItsResolution(t *testing.T) {
+	t.Parallel()
+	oldURL, oldEnd := startAlertmanagerStandIn(t)
+	nextURL, nextEnd := startAlertmanagerStandIn(t)
+	r := linkRegions(t, startRegion(t, 1, 2, "--alertmanager", oldURL), startRegion(t, 1, 4, "--alertmanager", nextURL))
+	r.old.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: A, expr: "vector(1)"}]}`)
+	eventually(t, func(t *assert.CollectT) { require.NotNil(t, oldEnd.Load()) })
+	r.follow()
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, r.next.call("GET", "/api/v1/alerts", "").body, `"firing"`)
+	})
+	r.first.Kill()
+	require.Nil(t, nextEnd.Load())
+	r.nextShell.run(t, "promote", 0)
+	r.next.must("DELETE", "/prometheus/config/v1/rules/n", "")
+	eventually(t, func(t *assert.CollectT) { require.NotNil(t, nextEnd.Load()) })
+	require.Greater(t, *nextEnd.Load(), time.Now(), "it has only been told of the resolution")
 }

@@ -48,6 +48,8 @@ type Mapping struct {
 	First  model.Partition
 	// Destinations has those whose IDs differ.
 	Destinations map[uint64]uint64
+	// IsDoubted, if set, picks the deliveries that the standby is to make again.
+	IsDoubted func(Delivery) bool
 }
 
 // A Home is a tenant's part of one partition.
@@ -107,6 +109,9 @@ func (s *State) movePages(mappings map[string]*Mapping, partOf func(string, mode
 				p.EndsAt = cmp.Or(p.EndsAt, p.StartsAt+1)
 			}
 			p.Rule.Group, p.Listed, p.report, p.awaits = place.ID, p.Listed && p.EndsAt != 0, 0, 0
+			if m.IsDoubted != nil {
+				p.Deliveries = slices.DeleteFunc(p.Deliveries, m.IsDoubted)
+			}
 			for i, d := range p.Deliveries {
 				p.Deliveries[i].To = cmp.Or(m.Destinations[d.To], d.To)
 			}
