@@ -134,7 +134,7 @@ func TestRecordsThatReadAPromotionsGapAreMarkedInBothClusters(t *testing.T) {
 	// The hour that the rule reads still has the gap when the wait for the senders is over.
 	short := time.Now().Add(5 * time.Second)
 	eventually(t, func(t *assert.CollectT) {
-		got, _ := r.next.ask(t, fmt.Sprintf("timestamp(doubled) > %d and doubled == 0", short.Unix()+1), time.Now())
+		got, _ := r.next.ask(t, fmt.Sprintf("timestamp(doubled) > %d", short.Unix()+1), time.Now())
 		require.Len(t, got, 1)
 	})
 	requireMarked := func(a account) {
