@@ -126,6 +126,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U115: two lost edits of a group doubled some records](u115-two-lost-edits-double-some-records.md)
 - [U1500: after a recovery, rules record the deleted points that a backup has brought back](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
+- [W1201: a standby can miss deletions after the first cluster has gone back **(open)**](w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md)
 
 ## Old copies of the catalog, and late calls
 
@@ -564,6 +565,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W122: making a recorder faster shortens its earlier gap](w122-a-faster-interval-shortens-an-earlier-gap.md)
 - [W550: a gap of seconds held a true page for its whole range](w550-a-hole-holds-a-page-without-bound.md)
 - [W551: a ratio paged for an SDK's gap on one of its sides](w551-a-ratio-with-a-gap-on-one-side.md)
+- [W1200: a deleted rule's records lose a promotion's mark **(open)**](w1200-a-deleted-rules-records-lose-a-promotions-mark.md)
+- [W1202: a cluster that yields leaves its own pages open **(open)**](w1202-a-cluster-that-yields-leaves-its-pages-open.md)
 
 ## Storage, backups and imports
 
