@@ -24,6 +24,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -179,14 +180,22 @@ func SiblingBinary() (string, error) {
 // awaitFree gives a process that has just been killed time to go. One that stayed would answer in the new node's place.
 func awaitFree(address string) error {
 	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(50 * time.Millisecond) {
-		l, err := net.Listen("tcp", address)
-		if err == nil {
-			return l.Close()
-		}
-		if time.Now().After(deadline) {
+		if err := isFree(address); err == nil || time.Now().After(deadline) {
 			return err
 		}
 	}
+}
+
+// isFree does not try to listen. A program that was being started just then would keep that socket open until it ran.
+func isFree(address string) error {
+	conn, err := net.DialTimeout("tcp", address, time.Second)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil
+	}
+	if err == nil {
+		_ = conn.Close()
+	}
+	return fmt.Errorf("%s: %w", address, syscall.EADDRINUSE)
 }
 
 func (c *Cluster) newNode() *Node {
