@@ -66,3 +66,7 @@ The end of a budget's doubling. Whether a text was really read from the shelf: t
 | 93010 | `kill,wipe,restart,reshard` |
 | 93013 | `isolate,pause,kill,isolate,pause,wipe` |
 | 93020 | `pause,kill,isolate,wipe,kill` |
+
+## The replay of 93008
+
+The same seed and flags ran once on 218a78eb, on six cores that little else used. All six promises were kept, over 1,207,600 points and 60 real pages. That fits starvation, but does not show it: a seed fixes the faults and not their timing, and the code was newer. It was not run on c8a3432e.

@@ -20,3 +20,40 @@ The load's first machine ran out of memory in both, so the first column lacks th
 The cause was [W1300](bugs/w1300-a-period-for-every-second-of-an-overload.md): once an intake held the partitions' clocks, they began a new head every second. No run on one machine had shown it, since a head's table is small there.
 
 **The question for the next runs, written before the machines were borrowed again.** With that mended, do these two loads hold?
+
+## Irregular senders, real rules, TLS and tokens: it recovers
+
+This is one run of 218a78eb. **The cluster is overloaded while the zone is dark, and has caught up 75 s after its return.** All 1,190 true pages came, the slowest after 467 s, and no false one. No node came near its memory.
+The hosts were the worst so far. In health a node lacked over 30% of its machine in 17% of all two-second spans, and a bare round trip took 7 ms typically and 119 at p99.
+
+**The benchmark called 51 of its 811,196 answers wrong.** Those that it listed were all audits of recorded series, at times under 140 s old, made while all tenants were held. It takes a rule's newest window, of which an early pass may have recorded only some series.
+We asked again for the 24 that it listed, three minutes later. Each series then had the right value for that window, and the value that the audit had seen was the one from 30 to 90 s before. So those records were late, and not wrong. We did not see the other 27. The audit should keep behind the watermark, and does not yet.
+
+| | Fill | Health | Zone dark | It returns |
+|---|---|---|---|---|
+| Seconds | 204 | 150 | 150 | 150 |
+| **Cores of the nodes**; the limit in health is 5.4 | 76 | **75** | 72 | 84 |
+| GiB | 147 | 184 | 144, on 16 | 211 |
+| Half, 90% and all of the load's machines: filled, or within 10 s | 174, 181, 204 | 60, 60, 60 | never | 20, 130, 130 |
+| Writes, typical and slowest 1%, ms | | 157, 614 | 447, 12,700 | 163, 3,240 |
+| **Dashboards**, ms; in the fault from 10 s on | | 26, **295** | 70, **2,359** | 29, 794 |
+| The largest tenant's | | 57, 503 | 211, 9,624 | 71, 2,657 |
+| Delay of windows, s | | **48, 390** | 207, 398 | 90, 302 |
+| Senders behind at most, s | | 19 | 116 | 130 |
+| Computing, % of the live machines | 35 | 33 | 49 | 38 |
+| Sending: the nodes' calls and HTTP | 6 | 6 | 7 | 7 |
+| Interrupts and other programs, the tunnel among them | 11 | 11 | 11 | 12 |
+| Waiting for the disk | 1.4 | 0.7 | 0.4 | 0.7 |
+| Withheld by the hosts | 13 | 15 | 12 | 11 |
+| Idle | 35 | 34 | 20 | 32 |
+| Cores for writes; for queries | 31 | 20; 17 | 18; 15 | 22; 20 |
+| Checks for late series, and early passes | | 6.1 | **12.3** | 8.1 |
+| Ticks; outlooks for rules | | 0.4; 0.4 | 0.7; 0.6 | 0.6; 0.7 |
+
+Ticks and outlooks took 5.7 cores with the zone dark [before](harborlight-with-real-traffic.md), and now take 1.3. The last in the fault were the largest tenant's senders and panels, whose slowest 1% waited over a second for a core.
+
+**What stands in the way**
+
+1. **One node's hiccup still holds every tenant's windows for 100 s.** On these hosts that happened in health, once before the fault and again and again after it, so hardly any window was evaluated for minutes at a time. Early passes then sent the pages about values.
+2. **Those early passes and the panels' checks take 17% of the nodes' time with a zone dark,** where all work about waiting should have 10%. The scans of early passes keep to their 6% of the machine. But that is 9% of what a node really gets here, and the passes' own work comes on top.
+3. **Sixteen of these machines are too few for this load.** It needs about 70 cores, and they give about 90 once the tunnel and the hosts have had theirs.
