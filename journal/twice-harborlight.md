@@ -54,6 +54,9 @@ Ticks and outlooks took 5.7 cores with the zone dark [before](harborlight-with-r
 
 **What stands in the way**
 
-1. **One node's hiccup still holds every tenant's windows for 100 s.** On these hosts that happened in health, once before the fault and again and again after it, so hardly any window was evaluated for minutes at a time. Early passes then sent the pages about values.
+1. **One node's hiccup still holds every tenant's windows for 100 s.** That happened three times with no fault: once before the zone went dark, and twice after its return. Each time a node logged that TLS handshakes waited for processor time, so that it might have missed senders.
+   For minutes at a time hardly any window was evaluated, and early passes sent the pages about values. No run without TLS could have shown it.
 2. **Those early passes and the panels' checks take 17% of the nodes' time with a zone dark,** where all work about waiting should have 10%. The scans of early passes keep to their 6% of the machine. But that is 9% of what a node really gets here, and the passes' own work comes on top.
 3. **Sixteen of these machines are too few for this load.** It needs about 70 cores, and they give about 90 once the tunnel and the hosts have had theirs.
+
+**Two more questions for the same machines.** What does the regular fleet now do with a zone dark? And twice the load?
