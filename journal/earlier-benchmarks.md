@@ -573,3 +573,17 @@ What could make this wrong:
 
 These were measured on earlier commits, and [the journal has their tables](scale.md#the-tables): from 6 to 48 nodes, a thousand nodes, 30,000 tenants that are all over their limits, a node lost or added, and a backup and its restore.
 [Benchmarks](../docs/benchmarks.md) has the figures for one machine.
+
+## A sixth of Harborlight on a busy host
+
+A sixth of [Harborlight](../docs/capacity.md#harborlight) is 25 million series, 1.34 million points a second, 67,000 rules and 250 queries a second. `ad301aeb` ran it three times on 16 cores of a 32-core machine, whose host was busy. **Two runs failed,** and were cut off at 420 s.
+
+| Cores that the host withheld | Cores used | GiB | Dashboard p99, ms | Write p99, ms | False pages | Missed pages |
+|---|---|---|---|---|---|---|
+| 11 | 15.2 | 22.4 | 1,697 | 30,791 | **205** | **76** |
+| 5 | 12.1 | 19.4 | 757 | 12,827 | 0 | **17** |
+| 3 | 10.8 | 18.7 | 65 | 219 | 0 | 0 |
+
+No answer was wrong. The cut may explain the missed pages. **The false pages [have not been traced](bugs/a17-false-pages-on-a-starved-host.md).** Their likeliest cause, writes that queue in front of slow nodes, is fixed.
+
+On another machine `8159ec6b` took 10.4 to 11.1 cores and 21 GiB, with a dashboard p99 of 45 to 53 ms. So in health 0.3 shows no gain in cores or dashboards at this size. With a node dead, its third run had a p99 of 61 ms, against 243 to 404.

@@ -21,6 +21,21 @@ It ran on a machine of 32 cores that ran nothing else, alternately, three times 
 No finished run had a wrong answer, or a false or missed page. The first run of 9bd76629 fell two minutes behind and was stopped, while its host withheld 5.6 cores. The last comparison lost a run of the new build in the same way, so that fault goes with the host.
 Pages came 5 to 14 s later than on 9bd76629. They include those about dead hosts, which now wait for confirmation, but we have not separated the two.
 
+## The irregular fleet, with TLS and tokens
+
+An eighth of Harborlight ran in the same way, with no fault: `--scale 3.75 --rules 50000 --qps 188 --irregular --tls --tokens`. The benchmark of 9bd76629 lacks the last two flags, so the old build is c8a3432e, which has the lane.
+
+| | c8a3432e | f2904852 |
+|---|---|---|
+| Cores | 7.60, 7.49, 7.28 | 6.49, 6.80, 6.16 |
+| GiB | 18.3, 18.3, 18.4 | 14.7, 17.0, 15.3 |
+| Dashboard p99, ms | 83, 63, 73 | 69, 71, 67 |
+| Write p99, ms | 285, 245, 260 | 184, 198, 168 |
+| Disk with logs, bytes a point and copy | 9.3 to 9.6 | **9.6 to 10.1** |
+| Seconds that the cores waited for their host | 35, 23, 42 | 10, 2, 10 |
+
+Dashboards show no gain. The old build waited longer for its host in every round, which may flatter the rest.
+
 ## A 24th, by stage
 
 `make check-cost OLD=9bd76629` ran once on 218a78eb. The stages come from one node's profile, so the small ones are noise: with narrow tenants, nodes differ by up to 1.8 times.

@@ -55,8 +55,37 @@ Ticks and outlooks took 5.7 cores with the zone dark [before](harborlight-with-r
 **What stands in the way**
 
 1. **One node's hiccup still holds every tenant's windows for 100 s.** That happened three times with no fault: once before the zone went dark, and twice after its return. Each time a node logged that TLS handshakes waited for processor time, so that it might have missed senders.
-   For minutes at a time hardly any window was evaluated, and early passes sent the pages about values. No run without TLS could have shown it.
+   For minutes at a time hardly any window was evaluated, and early passes sent the pages about values. That is [X6](bugs/x6-handshake-flood-holds-all.md), met here with no attacker.
 2. **Those early passes and the panels' checks take 17% of the nodes' time with a zone dark,** where all work about waiting should have 10%. The scans of early passes keep to their 6% of the machine. But that is 9% of what a node really gets here, and the passes' own work comes on top.
 3. **Sixteen of these machines are too few for this load.** It needs about 70 cores, and they give about 90 once the tunnel and the hosts have had theirs.
 
 **Two more questions for the same machines.** What does the regular fleet now do with a zone dark? And twice the load?
+
+## The regular fleet: still 374 ms with a zone dark
+
+This is one run of 218a78eb. None of 809,961 answers was wrong, all 1,183 true pages came and no false one, and the audit found every point.
+A node lacked over 30% of its machine in 5% of the two-second spans of health, and 7% of those of the fault. A bare round trip then took 7 ms typically, and 67 at p99.
+
+| | Fill | Health | Zone dark | It returns |
+|---|---|---|---|---|
+| Seconds | 151 | 150 | 180 | 120 |
+| **Cores of the nodes**; the limit is 6.4, and 12 in the fill | 70 | **58** | 52 | 63 |
+| GiB | 106 | **103** | 101, on 16 | 133 |
+| Half, 90% and all of the load's machines: filled, or within 10 s | 128, 149, 151 | 0, 0, 90 | 30, 150, 150 | 0, 60, 70 |
+| The same of the nodes, for 99% of dashboards within 200 ms | | 0, 110, 120 | never | 0, 10, 100 |
+| Writes, typical and slowest 1%, ms | | 126, 346 | 160, 1,156 | 128, 447 |
+| **Dashboards**, ms; in the fault from 10 s on | | 19, **215** | 33, **374** | 19, 169 |
+| Those of the load's machines that were not starved themselves | | 19, 116 | 29, 389 | 19, 157 |
+| The largest tenant's | | 29, 153 | 80, 691 | 33, 215 |
+| Delay of windows, s | | 18, 36 | 54, 320 | 60, 157 |
+| Pages about values; about dead hosts, s | | 30, 82; 75, 327 | 36, 49; 114, 296 | 35, 48; 88, 124 |
+| Senders behind at most, s | | 18 | 19 | 15 |
+| Computing, % of the live machines | 33 | 26 | 36 | 28 |
+| Sending: the nodes' calls and HTTP | 4 | 5 | 6 | 5 |
+| Interrupts and other programs, the tunnel among them | 11 | 14 | 14 | 14 |
+| Waiting for the disk | 1.6 | 0.7 | 0.5 | 0.7 |
+| Withheld by the hosts | 14 | 11 | 10 | 11 |
+| Idle | 37 | 44 | 34 | 42 |
+
+In health the slowest 1% spent 395 of their 440 ms outside the node. With the zone dark they spent 226 of 570 waiting for majorities, and the last nodes were those whose hosts withheld 1.2 to 1.9 cores.
+So [the finding of the run before](harborlight-with-narrow-tenants.md#why-the-last-were-last) stands: the typical dashboard takes half as long as with wide tenants, and the tail is set by a starved replica that no read can do without.
