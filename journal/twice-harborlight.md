@@ -89,3 +89,9 @@ A node lacked over 30% of its machine in 5% of the two-second spans of health, a
 
 In health the slowest 1% spent 395 of their 440 ms outside the node. With the zone dark they spent 226 of 570 waiting for majorities, and the last nodes were those whose hosts withheld 1.2 to 1.9 cores.
 So [the finding of the run before](harborlight-with-narrow-tenants.md#why-the-last-were-last) stands: the typical dashboard takes half as long as with wide tenants, and the tail is set by a starved replica that no read can do without.
+
+## Twice the load: not measured
+
+The second try, on 218a78eb, never reached its rules or dashboards. To save time we had every machine fill with 96 requests at once, where eleven usually have 24. Three of the twelve gave up after repeated 503s, and the others waited for them.
+What it does show is writes alone, for 40 s: **288 million series and 11.5 million points a second on 62 cores and about 135 GiB.** No node passed 9 GiB. Eight machines' senders stayed within 3 s.
+The ninth had the largest tenant, with 60 million series, and fell behind by a second every second. We have not shown whether that was the machine or the cluster. The benchmark cannot yet split a tenant between machines.
