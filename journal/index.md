@@ -211,6 +211,7 @@
 - [The assumptions that are left](the-assumptions-that-are-left.md)
 - [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
 - [The coordinator's part of a query](the-coordinator.md)
+- [What do narrow tenants, rows and the cheaper request save together?](the-cost-after-narrow-tenants.md)
 - [The cost of a request](the-cost-of-a-request.md)
 - [The first fixes of 0.4, and what they cost](the-first-fixes-of-0.4.md)
 - [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md)
