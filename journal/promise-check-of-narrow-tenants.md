@@ -70,3 +70,16 @@ The end of a budget's doubling. Whether a text was really read from the shelf: t
 ## The replay of 93008
 
 The same seed and flags ran once on 218a78eb, on six cores that little else used. All six promises were kept, over 1,207,600 points and 60 real pages. That fits starvation, but does not show it: a seed fixes the faults and not their timing, and the code was newer. It was not run on c8a3432e.
+
+## After the last fixes
+
+Another reader ran `tidemark-lab verify` four times on fd2f5d0a, side by side on eight cores each. All six promises were kept in each.
+
+| Flags | Seed | Points | Real pages |
+|---|---|---|---|
+| `--scenario widening --speed 2` | 731902 | 74,470 | 39 |
+| `--scenario zone-down --speed 3` | 731914 | 74,570 | 48 |
+| `--scenario overload --speed 2` | 731927 | 537,610 | 32 |
+| `--nodes 5 --panels --pairs --delete --duration 90s` | 731938 | 1,338,300 | 69 |
+
+They were short and light, on fast clocks, with 16 partitions. They had no empty or old disk, power cut, wrong clock, bucket, upgrade or real sender.
