@@ -134,6 +134,7 @@ Scenarios, for --scenario:
 func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&o.scale, "scale", 1, "fraction or multiple of the stand-in's hosts, tenants and rules")
 	f.IntVar(&o.fleet.Tenants, "tenants", 0, "number of tenants (default 1,000 times --scale)")
+	f.IntVar(&o.fleet.MaxHosts, "max-hosts", 0, "the most hosts in one tenant, so that one --part can send them all (default a fifth of the fleet)")
 	f.IntVar(&o.rules, "rules", 0, "number of alert rules (default 15,000 times --scale)")
 	f.Var(&o.ruleMix, "rule-mix", "thresholds (the default), or real, which adds Kubernetes-style joins, burn rates and recording rules")
 	f.IntVar(&o.incidents, "incidents", 20, "how many hosts die during the run, and how many breach")
@@ -237,6 +238,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 		return errors.New("--part needs a system that is running: give --url")
 	case o.timetable != "" && o.part.of == 0:
 		return errors.New("--timetable needs --part, which may be 1/1")
+	case o.fleet.MaxHosts != 0 && o.fleet.MaxHosts*o.fleet.Tenants < o.fleet.Hosts:
+		return fmt.Errorf("--max-hosts is too low for %d hosts in %d tenants", o.fleet.Hosts, o.fleet.Tenants)
 	case o.part.of > o.fleet.Tenants:
 		return errors.New("every part needs a tenant: give fewer parts, or more --tenants")
 	case o.rules > 0 && len(o.writeURLs) > 0 && o.rulesDir == "":

@@ -23,6 +23,8 @@ type Config struct {
 	Seed    uint64
 	Tenants int
 	Hosts   int // in all; each has SeriesPerHost series, and each tenant has at least one
+	// MaxHosts, unless 0, is the most that one tenant has. The smaller tenants get the rest.
+	MaxHosts int
 
 	// Interval is the time between two scrapes of a host; one host in five takes twice
 	// as long. The default is 15 s.
@@ -90,7 +92,7 @@ func New(cfg Config) *Fleet {
 
 	f := &Fleet{Config: cfg, Hosts: make([]*Host, 0, cfg.Hosts)}
 	rng := rand.New(rand.NewPCG(cfg.Seed, 0))
-	for i, size := range tenantSizes(cfg.Tenants, cfg.Hosts) {
+	for i, size := range tenantSizes(cfg.Tenants, cfg.Hosts, cmp.Or(cfg.MaxHosts, cfg.Hosts)) {
 		t := &Tenant{Index: i, Number: cfg.FirstNumber + i, labelled: cfg.TenantLabel}
 		t.ID = fmt.Sprintf("%s-%04d", cfg.Prefix, t.Number)
 		for len(t.Hosts) < size {
@@ -118,8 +120,8 @@ func (f *Fleet) addService(t *Tenant, size int, rng *rand.Rand) {
 func serviceSize(rng *rand.Rand) int { return int(3 * math.Pow(20, rng.Float64())) }
 
 // tenantSizes shares hosts out by a power law, just steep enough for the largest tenant to
-// have a fifth of them, but no flatter than 1/rank.
-func tenantSizes(tenants, hosts int) []int {
+// have a fifth of them, but no flatter than 1/rank. None gets more than most.
+func tenantSizes(tenants, hosts, most int) []int {
 	total := func(exponent float64) (sum float64) {
 		for rank := 1; rank <= tenants; rank++ {
 			sum += math.Pow(float64(rank), -exponent)
@@ -140,7 +142,7 @@ func tenantSizes(tenants, hosts int) []int {
 	for i := range sizes {
 		weight := math.Pow(float64(i+1), -low)
 		share := int(math.Round(float64(hosts) * weight / weightLeft))
-		sizes[i] = max(1, min(share, hosts-(tenants-1-i)))
+		sizes[i] = max(1, min(share, most, hosts-(tenants-1-i)))
 		hosts -= sizes[i]
 		weightLeft -= weight
 	}

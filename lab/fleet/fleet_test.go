@@ -84,3 +84,12 @@ func TestIncidents(t *testing.T) {
 		require.Equal(t, s.T >= noon+3*minute, s.Value(fleet.Slots(fleet.BreachMetric)[0]) > fleet.BreachLevel)
 	}
 }
+
+func TestSmallerTenantsGetWhatMaxHostsLeaves(t *testing.T) {
+	f := fleet.New(fleet.Config{Tenants: 100, Hosts: 10_000, MaxHosts: 700})
+	require.Len(t, f.Hosts, 10_000)
+	require.Len(t, f.Tenants[0].Hosts, 700)
+	for _, tenant := range f.Tenants {
+		require.LessOrEqual(t, len(tenant.Hosts), 700)
+	}
+}
