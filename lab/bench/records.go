@@ -2,10 +2,13 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/harborlight/tidemark/lab/pager"
@@ -39,9 +42,41 @@ func (r *run) auditRecords(ctx context.Context) {
 
 var errNotRecorded = errors.New("it has written nothing in five minutes")
 
-// auditRecord checks the last window that a rule had recorded by some time.
+// evaluatedThrough returns the newest window that a record's group has finished. Of a later one, an early evaluation may have
+// written only the series that were complete.
+func (r *run) evaluatedThrough(ctx context.Context, record pager.Record) (int64, error) {
+	body, err := r.system.operate(ctx, http.MethodGet, "/api/v1/rules?rule_group[]="+url.QueryEscape(record.Group), record.Panel.Tenant.ID, "")
+	if err != nil {
+		return 0, err
+	}
+	var listing struct {
+		Data struct {
+			Groups []struct {
+				Tidemark struct {
+					Through float64 `json:"evaluated_through"`
+				}
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &listing); err != nil {
+		return 0, err
+	}
+	if len(listing.Data.Groups) != 1 || listing.Data.Groups[0].Tidemark.Through <= 0 {
+		return 0, errNotRecorded
+	}
+	return int64(math.Round(listing.Data.Groups[0].Tidemark.Through * 1000)), nil
+}
+
+// auditRecord checks the last window that a rule had finished by some time.
 func (r *run) auditRecord(ctx context.Context, record pager.Record, at int64) (outcome, error) {
 	t := record.Panel.Tenant
+	if r.system.tidemark {
+		finished, err := r.evaluatedThrough(ctx, record)
+		if err != nil {
+			return failed, err
+		}
+		at = min(at, finished)
+	}
 	steps := panel.Range{Start: at, End: at, Step: 1000}
 	answer, _, err := r.system.query(ctx, t, "max(timestamp("+record.Selector+"))", steps, time.Minute)
 	if result, err := judge(answer, err, func() error { return nil }); err != nil {

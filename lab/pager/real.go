@@ -35,6 +35,7 @@ type Record struct {
 	Panel panel.Panel
 	// Selector selects what it writes, and Query gives that the labels of the Panel.
 	Selector, Query string
+	Group           string
 }
 
 // Records lists the recording rules.
@@ -42,7 +43,9 @@ func (p *Pager) Records() (records []Record) {
 	for _, g := range p.Groups {
 		for _, r := range g.rules {
 			if r.record != nil {
-				records = append(records, *r.record)
+				record := *r.record
+				record.Group = g.Name
+				records = append(records, record)
 			}
 		}
 	}
