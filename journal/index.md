@@ -78,6 +78,7 @@
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md)
 - [How do we keep every release's data, and drop its bugs?](full-stop.md)
 - [Half of Harborlight on 96 cores](harborlight-at-half.md)
+- [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md)
 - [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md)
 - [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md)
 - [Harborlight on 96 cores](harborlight.md)
