@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Senders that fail unseen
+
 **A part of this bug is open.**
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Hosts and sites
+
 **This bug is open** for sites that are not found.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Senders that fail unseen
+
 **This bug is open** for an Agent's first flushes, and for a tenant's own retry horizon.
 
 ## Known issue

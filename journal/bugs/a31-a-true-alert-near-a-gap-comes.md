@@ -4,6 +4,8 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
+Cause: Samples that an SDK dropped
+
 **This bug is open** in part.
 
 ## Known issue

@@ -6,6 +6,8 @@ Fix: none
 
 Harm: False pages
 
+Cause: Wrong clocks
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
+Cause: A pager that is down or full
+
 **This bug is open.**
 
 ## Known issue

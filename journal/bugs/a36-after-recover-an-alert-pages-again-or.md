@@ -4,6 +4,8 @@ Area: Rules and the pager
 
 Harm: False pages
 
+Cause: Recovery and standbys
+
 **This bug is open.**
 
 ## Known issue

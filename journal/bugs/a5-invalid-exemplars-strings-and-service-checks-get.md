@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Lost data
 
+Cause: Input that is not stored
+
 A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue

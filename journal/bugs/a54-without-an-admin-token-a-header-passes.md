@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Access
 
+Cause: No admin token
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue

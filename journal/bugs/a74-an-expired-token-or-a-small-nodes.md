@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Lost data
 
+Cause: Input that is not stored
+
 ## Known issue
 
 A request that a small node cannot take even in parts gets 413, so most senders drop its points. Nothing is acknowledged, and the answer names `--memory`.

@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Wrong answers
 
+Cause: Retries
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Clocks
 
 Harm: Lost pages
 
+Cause: Wrong clocks
+
 **This bug is open** for a client whose clock differs from its node's machine. A start within a step is now refused.
 
 ## Known issue

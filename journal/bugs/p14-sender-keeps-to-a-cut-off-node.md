@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Senders that fail unseen
+
 **This bug is open again.** A review of the documents found that what is left of it had been written down as a limit.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Hosts and sites
+
 **This bug is open** for a site that no single node can find.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: Lost pages
 
+Cause: Hosts and sites
+
 **This bug is open.**
 
 ## Known issue

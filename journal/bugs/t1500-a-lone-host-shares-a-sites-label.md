@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: Lost pages
 
+Cause: Hosts and sites
+
 **This bug is open** for a host that dies as the site is cut, and for one that seems to be in company.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Samples that an SDK dropped
+
 **This bug is open** in part.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: Lost pages
 
+Cause: HA pairs
+
 **This bug is open.**
 
 ## Known issue

@@ -6,6 +6,8 @@ Fix: none
 
 Harm: False pages
 
+Cause: Late notifications
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
 
 ## Known issue

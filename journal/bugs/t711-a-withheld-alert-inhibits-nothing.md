@@ -6,6 +6,8 @@ Fix: none
 
 Harm: False pages
 
+Cause: Late notifications
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). The outside test that found [T312](t312-inhibition-loses-late-pages.md) saw it once.
 
 ## Known issue

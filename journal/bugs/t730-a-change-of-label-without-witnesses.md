@@ -4,6 +4,8 @@ Area: Queries, the UI and the commands
 
 Harm: Lost pages
 
+Cause: HA pairs
+
 **This bug is open in part.** It is what the fix of [T201](t201-a-pair-shows-both-labels.md) has left, and its author found it by reading that fix. Several of its cases were first called limits, which [the second reader](t201-a-pair-shows-both-labels.md#the-second-readers-verdict) rejected.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Rules and the pager
 
 Harm: False pages
 
+Cause: Late notifications
+
 **This bug is open.** It is the part of [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) that has a fix.
 
 ## Known issue

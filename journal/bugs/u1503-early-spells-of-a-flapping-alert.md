@@ -4,6 +4,8 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
+Cause: Late notifications
+
 **This bug is open.** It is the part of [W23](w23-a-long-group-interval-outside.md) that has a fix.
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Joining, replacing and recovering
 
 Harm: Wrong answers
 
+Cause: Recovery and standbys
+
 **This bug is open.**
 
 ## Known issue

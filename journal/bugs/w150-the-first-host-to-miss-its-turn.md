@@ -4,6 +4,8 @@ Area: Late data
 
 Harm: False pages
 
+Cause: Senders that fail unseen
+
 **This bug is open.**
 
 ## Known issue

@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Lost pages
 
+Cause: Late notifications
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue

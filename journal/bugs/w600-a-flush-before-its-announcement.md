@@ -4,6 +4,8 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
+Cause: Series that have ended
+
 **This bug is open.**
 
 ## Known issue

@@ -4,6 +4,8 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
+Cause: HA pairs
+
 **This bug is open.** It is what [the digest of siblings](../siblings-by-their-times.md) has left of [T730](t730-a-change-of-label-without-witnesses.md)'s double counts.
 
 ## Known issue

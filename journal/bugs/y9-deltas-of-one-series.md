@@ -6,6 +6,8 @@ Fix: none
 
 Harm: Lost data
 
+Cause: Retries
+
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
 ## Known issue

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -31,11 +30,6 @@ var areas = []string{
 	"Queries, the UI and the commands",
 	"Checking the fixes",
 }
-
-// harms are the headings under which the README lists open bugs. A page names one in a line "Harm: ...".
-var harms = []string{"Lost data", "Wrong answers", "False pages", "Lost pages", "Access"}
-
-var anyLink = regexp.MustCompile(`\[([^\]]*)\]\([^)]*\)`)
 
 const untestedNote = "No test shows it yet."
 
@@ -68,6 +62,8 @@ type bug struct {
 	knownIssue string
 	// harm is one of harms, or empty for a bug that only delays or refuses.
 	harm string
+	// cause is the name of one of causes. Every open bug with a harm has one.
+	cause string
 	// untested says that the page admits that no test shows the bug.
 	untested bool
 	// isLimit says that no fix is possible. The page has the line "Fix: none", and the two histories that show it.
@@ -90,10 +86,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 		b := bug{page: p, letters: match[1], number: number, area: match[3], knownIssue: strings.Join(strings.Fields(section), " ")}
 		b.isLimit = strings.Contains(p.text, "\nFix: none\n")
 		b.untested = strings.HasSuffix(b.knownIssue, untestedNote)
-		if _, rest, found := strings.Cut(p.text, "\nHarm: "); found {
-			b.harm, _, _ = strings.Cut(rest, "\n")
-			require.Contains(t, harms, b.harm, "the harm of %s", p.file)
-		}
+		b.harm, b.cause = harmAndCause(t, p)
 		require.Empty(t, files[b.id()], "%s has the ID of another bug", p.file)
 		files[b.id()] = p.file
 		bugs = append(bugs, b)
@@ -119,38 +112,6 @@ func listByArea(bugs []bug, item func(bug) string) (list string) {
 	return list
 }
 
-// listKnownIssues puts the limits after the bugs that can be fixed.
-func listKnownIssues(open []bug) string {
-	var limits string
-	for _, b := range open {
-		if b.isLimit {
-			limits += knownIssueItem(b)
-		}
-	}
-	list := listByArea(slices.DeleteFunc(open, func(b bug) bool { return b.isLimit }), knownIssueItem)
-	if limits != "" {
-		list += "\n## Limits that have no fix\n\nIn each, two histories that need different answers leave the same evidence, or the behaviour is Prometheus's own.\n\n" + limits
-	}
-	return list
-}
-
-// listByHarm gives the first sentence of each harmful bug's known issue.
-func listByHarm(bugs []bug) (list string) {
-	for _, harm := range harms {
-		var items string
-		for _, b := range bugs {
-			if b.harm == harm {
-				first, _, _ := strings.Cut(anyLink.ReplaceAllString(b.knownIssue, "$1")+" ", ". ")
-				items += fmt.Sprintf("- [%s](journal/bugs/%s): %s.\n", b.id(), b.file, first)
-			}
-		}
-		if items != "" {
-			list += fmt.Sprintf("\n### %s\n\n%s", harm, items)
-		}
-	}
-	return list
-}
-
 func listPages(pages []page) string {
 	list := "\n"
 	for _, p := range pages {
@@ -166,19 +127,10 @@ func bugItem(b bug) string {
 	return b.item()
 }
 
-func knownIssueItem(b bug) string {
-	const bugsFromDocs = "../journal/bugs"
-	text := relativeLink.ReplaceAllStringFunc(b.knownIssue, func(link string) string {
-		parts := relativeLink.FindStringSubmatch(link)
-		return "](" + strings.TrimPrefix(path.Join(bugsFromDocs, parts[1]), "../docs/") + parts[2] + ")"
-	})
-	return fmt.Sprintf("- **[%s](%s/%s)** %s\n", b.id(), bugsFromDocs, b.file, text)
-}
-
 func TestTheGeneratedListsAreCurrent(t *testing.T) {
 	const marker = "<!-- `make docs` writes the rest from the journal's pages. -->\n"
 	for file, list := range map[string]string{
-		"README.md":                       listByHarm(openBugs(t)),
+		"README.md":                       summarizeKnownIssues(openBugs(t)),
 		"docs/known-issues.md":            listKnownIssues(openBugs(t)),
 		"journal/bugs/README.md":          listByArea(readBugs(t), bugItem),
 		"journal/changed-tests/README.md": listPages(pagesIn(t, "journal/changed-tests")),

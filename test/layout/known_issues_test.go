@@ -1,0 +1,117 @@
+package layout
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// harms are what an open bug can do beyond delaying or refusing. A page names one in a line "Harm: ...".
+var harms = []string{"Lost data", "Wrong answers", "False pages", "Lost pages", "Access"}
+
+type cause struct{ name, summary string }
+
+// causes are the README's lines about harmful bugs. A page names one in a line "Cause: ...".
+// A summary must be true of every bug that names the cause.
+var causes = []cause{
+	{"Senders that fail unseen", "A late sender is taken for dead if Tidemark has no sign of its failure, or stops waiting too soon."},
+	{"Hosts and sites", "Tidemark infers them from labels and addresses. A cut-off site can page, and a lone host's death can page two hours late."},
+	{"Late notifications", "An alert that waited for data can be wrongly muted, unmuted, dropped or resolved, mostly at an outside Alertmanager."},
+	{"Samples that an SDK dropped", "The gap that an OpenTelemetry SDK leaves in an outage can page, or turn a true page into a report."},
+	{"A pager that is down or full", "It cannot send a tenant's alerts."},
+	{"HA pairs", "When one Prometheus replica fails or a label changes, answers and alerts can briefly differ from a single server's."},
+	{"Retries", "A retry cannot always be told from new data, for deltas and for Influx lines without timestamps."},
+	{"Wrong clocks", "A wrong date on most nodes, or at a client, can reject samples and misdate rules and silences."},
+	{"Old disks and copied buckets", "A rolled-back machine, or a copy of the bucket at the same address, can pass for the real one."},
+	{"Recovery and standbys", "After a recovery or a promotion, deletions, alert state and the marks on incomplete data can be lost."},
+	{"Input that is not stored", "Strings, invalid exemplars, and a request too large for a node's memory."},
+	{"Series that have ended", "They can still show in a listing or a sum."},
+	{"No admin token", "Whoever reaches a node can then bypass limits."},
+}
+
+// harmAndCause reads a bug's two lines, and fails unless the page has both or neither.
+func harmAndCause(t *testing.T, p page) (harm, name string) {
+	line := func(key string) string {
+		_, rest, _ := strings.Cut(p.text, "\n"+key+": ")
+		value, _, _ := strings.Cut(rest, "\n")
+		return value
+	}
+	harm, name = line("Harm"), line("Cause")
+	if harm == "" && name == "" {
+		return "", ""
+	}
+	var names []string
+	for _, c := range causes {
+		names = append(names, c.name)
+	}
+	require.Contains(t, harms, harm, `the line "Harm: ..." of %s`, p.file)
+	require.Contains(t, names, name, `the line "Cause: ..." of %s`, p.file)
+	return harm, name
+}
+
+func bugsWhere(bugs []bug, keep func(bug) bool) []bug {
+	return slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !keep(b) })
+}
+
+func (c cause) of(bugs []bug) []bug {
+	return bugsWhere(bugs, func(b bug) bool { return b.cause == c.name })
+}
+
+func harmless(bugs []bug) []bug { return bugsWhere(bugs, func(b bug) bool { return b.harm == "" }) }
+
+func countByHarm(bugs []bug) string {
+	var counts []string
+	for _, harm := range harms {
+		if n := len(bugsWhere(bugs, func(b bug) bool { return b.harm == harm })); n > 0 {
+			counts = append(counts, fmt.Sprintf("%s %d", strings.ToLower(harm), n))
+		}
+	}
+	return strings.Join(counts, ", ")
+}
+
+// summarizeKnownIssues writes the README's part: a count for each harm, and a line for each cause.
+func summarizeKnownIssues(open []bug) string {
+	others := len(harmless(open))
+	text := fmt.Sprintf("\n%d bugs are open, and [the known issues](docs/known-issues.md) describe each. %d can do harm: **%s**. The other %d mostly delay or refuse work.\n\n",
+		len(open), len(open)-others, countByHarm(open), others)
+	for _, c := range causes {
+		if bugs := c.of(open); len(bugs) > 0 {
+			anchor := strings.ReplaceAll(strings.ToLower(c.name), " ", "-")
+			text += fmt.Sprintf("- [%s](docs/known-issues.md#%s) (%s). %s\n", c.name, anchor, countByHarm(bugs), c.summary)
+		}
+	}
+	return text
+}
+
+// listKnownIssues lists the harmful bugs by cause, and then the others by area.
+func listKnownIssues(open []bug) string {
+	text := "\n## Bugs that can do harm\n"
+	for _, c := range causes {
+		if bugs := c.of(open); len(bugs) > 0 {
+			text += fmt.Sprintf("\n### %s\n\n%s\n\n", c.name, c.summary)
+			for _, b := range bugs {
+				text += knownIssueItem(b)
+			}
+		}
+	}
+	return text + "\n## Delays, refusals and the rest\n" + strings.ReplaceAll(listByArea(harmless(open), knownIssueItem), "\n## ", "\n### ")
+}
+
+func knownIssueItem(b bug) string {
+	const bugsFromDocs = "../journal/bugs"
+	text := relativeLink.ReplaceAllStringFunc(b.knownIssue, func(link string) string {
+		parts := relativeLink.FindStringSubmatch(link)
+		return "](" + strings.TrimPrefix(path.Join(bugsFromDocs, parts[1]), "../docs/") + parts[2] + ")"
+	})
+	if b.isLimit {
+		text += " *No fix is possible.*"
+	}
+	if b.harm != "" {
+		text = "*" + b.harm + ".* " + text
+	}
+	return fmt.Sprintf("- **[%s](%s/%s)** %s\n", b.id(), bugsFromDocs, b.file, text)
+}
