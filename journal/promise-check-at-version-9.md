@@ -20,7 +20,7 @@ Every node was a process of its own. The runs shared eight cores with other work
 | G11, R9, P2, R20 | True pages were only listed in `TidemarkOutageGap`, a warning without the rules' labels. Six stories lost the pages of hosts that send OTLP and had really paused. A real Collector that dropped nothing lost `max(disk_used) > 0.9` and an error ratio: its custom build passed for an SDK, and its steps of 4 and 6 s for gaps | [Designed anew](notices-for-withheld-alerts.md#excusing-every-alert-lost-true-pages). Of those seven runs, two were played again, and held. The stories' hosts send no `User-Agent`, so they no longer reach that code |
 | B1, B11, G10, R17 | A site that was cut off 30 s after finalizing was not awaited | Fixed: [F400](bugs/f400-a-site-cut-soon-after-finalizing.md). The checker made that fix, and nobody else has read it |
 | B1, B11, G10 | In `late-split`, a sender that has used all nodes keeps to one that is cut off, and gets its 503s. It paged after 97 s. **This story held at version 8** | A limit: [assumption 2](../docs/watermark.md#what-the-promise-assumes) and [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md). The brief makes no such exception, so we left the story as it is, and it fails |
-| B12, S2, G3 | In `upgrade`, 49 second values were not refused as such. Of those, 36 got 2xx, all before the finalization. We did not trace the others | A [documented limit](../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once) while a node of 8159ec6b leads. The judge does not excuse it |
+| B12, S2, G3 | In `upgrade`, 49 second values were not refused as such. Of those, 36 got 2xx, all before the finalization. We did not trace the others | A [documented limit](../docs/guarantees.md#1-an-acknowledged-sample-survives-and-is-stored-once) while a node of 8159ec6b leads. The judge does not excuse it |
 
 The second checker itself made [two mistakes](changed-tests/new-series-beside-a-second-value.md).
 

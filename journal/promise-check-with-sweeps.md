@@ -18,7 +18,7 @@ No run lost a point, gave a wrong or silently short answer, paged falsely or los
 | Promises | What was seen | Whose fault |
 |---|---|---|
 | R16, R19 | After a node's pause of 5 s, one tenant had seven pages up to 90 s late, where the story allows 27 | Tidemark's, also at 3650af9d: [F1080](bugs/f1080-a-short-pause-holds-a-tenant-for-a-horizon.md). The checker fixed it, so the later runs are not an outsider's check of that fix |
-| B12, S2 | In `upgrade`, 38 second values were not refused as such. Of those, 26 got 2xx, and 12 got a 400 from a node of 8159ec6b, which calls them deltas. The last came 26 s before the last old node was replaced | A [documented limit](../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once). The judge does not excuse it, so this story goes on failing |
+| B12, S2 | In `upgrade`, 38 second values were not refused as such. Of those, 26 got 2xx, and 12 got a 400 from a node of 8159ec6b, which calls them deltas. The last came 26 s before the last old node was replaced | A [documented limit](../docs/guarantees.md#1-an-acknowledged-sample-survives-and-is-stored-once). The judge does not excuse it, so this story goes on failing |
 | R16, R17 | After a cut of 120 s, the sum over a healthy zone paged 186 s late, and no notice had named it | Tidemark's, and open: [F1081](bugs/f1081-a-returning-site-delays-a-healthy-zones-sum.md). On 3650af9d it took 183 s |
 | A target of page delay | After a pause of 6 s, doubtful pages took 62 s at the median and 111 s at most, where 60 and 110 are allowed. Without the fix of F1080 they took 63 and 113 s | Tidemark's, and open: see below |
 

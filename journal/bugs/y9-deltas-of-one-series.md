@@ -31,7 +31,7 @@ The first must count twice and the second once, so no design gets both right, an
 
 Within one request the doubt is the same, but the odds are not: a Collector that batches makes equal resources of StatsD in every interval, and seldom has an export beside its retry. So equal deltas of one request add up, unless a resource that names one process is repeated to the byte ([Q13](q13-retry-in-one-batch.md)).
 
-[The guarantees](../../docs/guarantees.md#1-an-acknowledged-point-survives-and-is-stored-once) state both limits. `TestADeltaThatIsSentAgainToTheByteCountsOnce` in `test/cluster` asserts the first, and `testdata/formats/otlp` in `internal/intake/decode` the second.
+[The guarantees](../../docs/guarantees.md#1-an-acknowledged-sample-survives-and-is-stored-once) state both limits. `TestADeltaThatIsSentAgainToTheByteCountsOnce` in `test/cluster` asserts the first, and `testdata/formats/otlp` in `internal/intake/decode` the second.
 `TestTheEqualDeltasOfTwoClientsBothCountInSeparateRequests` plays the history that loses, and is marked as expected to fail.
 
 Second reading: agreed for both limits, since in each two histories send the same bytes and need different counts.
