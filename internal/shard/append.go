@@ -122,7 +122,7 @@ const slotsAtOnce = 4 * PrefetchBatch
 func (a *appender) appendSome(t *tenant, next int) int {
 	const budget, seriesCost = 8192, 32
 	if a.heads[len(a.heads)-1].PointBytes() > maxHeadBytes {
-		a.newHead()
+		a.replaceHead()
 	}
 	a.tenant, a.head, a.unseenMaxT = t, a.heads[len(a.heads)-1], max(t.forgottenMaxT, a.evictedMaxT.Load())
 	a.written, a.points, a.minT, a.maxT = 0, 0, math.MaxInt64, math.MinInt64
@@ -150,7 +150,7 @@ func (a *appender) appendSome(t *tenant, next int) int {
 		t.written += a.written - 1 // Each series counts as a change.
 		a.head.count(t.number, a.points, a.head.PointBytes()-bytesBefore)
 	}
-	a.unsaved = a.unsavedBeforeCut + a.surplus(a.head)
+	a.unsaved = a.unsavedInOldHeads + a.surplus(a.head)
 	return next
 }
 

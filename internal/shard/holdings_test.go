@@ -11,6 +11,25 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
+func TestTheHeadsThatDeletionsLeaveBehindAskForASnapshot(t *testing.T) {
+	const series = 5000
+	store := New(Config{})
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
+	write(sh, "large", "up", 0, series, start)
+	for i := range int64(50) {
+		write(sh, "large", "up", series-1, series, start+1+i)
+		write(sh, "brief", "up", 0, 1, start+1+i)
+		sh.DeleteTenant("brief")
+	}
+	held := store.Stats().HeadBytes
+	require.Greater(t, held, int64(10*series*headBytesPerSeries))
+	require.Equal(t, held, sh.Unsaved())
+
+	snapshotNow(t, sh)
+	require.Zero(t, store.Stats().HeadBytes)
+	require.Zero(t, sh.Unsaved())
+}
+
 // The oracle is Stats, which measures what the store holds at the moment.
 func TestSeriesAreChargedFromTheStartWhatTheyHoldBeforeASnapshot(t *testing.T) {
 	store, dir := New(Config{}), vfstest.NewMemory()

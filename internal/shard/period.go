@@ -74,11 +74,10 @@ func (sh *Shard) CutWithNonce(number, nonce uint64) {
 func (sh *Shard) cut(nonce uint64) {
 	sh.markCut(nonce)
 	sh.period = period{number: sh.period.number + 1}
-	sh.unsavedBeforeCut = sh.unsaved
 	for _, t := range sh.tenants {
 		t.earlierMaxT = t.newest
 	}
-	sh.newHead()
+	sh.replaceHead()
 }
 
 func policyOf(p model.Partition, cfg *Config) block.Policy {

@@ -103,7 +103,7 @@ func (sh *Shard) reopenFrom(head *SavedList) {
 		sh.restoredAt = head.Clock
 		// The periods that are not sealed are empty here, so no other log must take them for its own.
 		sh.period, sh.cuts = period{number: head.cuts.last + 1}, head.cuts.partingAfter(head.Blocks.Sealed, sh.life)
-		sh.unsaved, sh.unsavedBeforeCut = 0, 0
+		sh.unsaved, sh.unsavedInOldHeads = 0, 0
 		sh.newHead()
 		sh.setFiles(&files{})
 		sh.deleted.Store(new(head.tombstones))

@@ -70,7 +70,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 			c.heads = slices.Clone(sh.heads)
 			sh.newHead()
 			sh.unsaved = 0
-			sh.unsavedBeforeCut = 0
+			sh.unsavedInOldHeads = 0
 		}
 	})
 	superseded.release()

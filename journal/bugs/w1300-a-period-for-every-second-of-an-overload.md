@@ -19,4 +19,4 @@ Our first guesses were that irregular times made series fork their timelines, or
 
 The replica judges a period by the time that dates it. `TestPeriodsEndNoSoonerWhileAnIntakeHoldsTheClock` makes 2 cuts in two hours, and made 7,200.
 
-Nothing yet counts heads' tables towards the next snapshot. A deletion also ends a period, so very many deletions in a large partition might fill memory likewise. We have not tried that.
+Heads' tables did not count towards the next snapshot either, so [deletions filled memory likewise](w2200-deletions-left-heads-that-no-snapshot-freed.md).
