@@ -863,6 +863,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V900: resting connections all woke at once, and took a node over its memory](v900-resting-connections-all-woke-at-once.md)
 - [W1001: each stalled gRPC stream kept the memory of a window](w1001-a-stalled-stream-keeps-a-window.md)
 - [W1300: while an intake held all tenants, partitions ended a period every second](w1300-a-period-for-every-second-of-an-overload.md)
+- [W2200: many deletions filled memory with heads that asked for no snapshot](w2200-deletions-left-heads-that-no-snapshot-freed.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
 - [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
