@@ -1,5 +1,7 @@
 # A chart that has run
 
+Date: 2027-01-10. Status: current.
+
 **The problem.** The chart had only been rendered. A trial under a real control plane found that it ignored zones, which was fixed without a test of that kind, and that raising `storage.size` failed with no way on.
 
 `make check-chart` starts etcd and Kubernetes 1.34's API server, scheduler and controller manager on loopback. A stand-in for the kubelet runs each pod as a process, from the pod's own arguments, environment and mounts.

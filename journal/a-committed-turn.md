@@ -1,5 +1,7 @@
 # For how long is a late page shown?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Alertmanager drops an alert that resolves before its group's next turn. The dispatcher learnt that turn while it sent: a resolution waited for up to seven questions, and a second set of questions, with a mark in the log, tried to spare it that wait.
 [W23](bugs/w23-a-long-group-interval-outside.md) still had four marked tests. Waiting let an alert outlast its silence, not waiting lost its page, and a new leader knew nothing.
 

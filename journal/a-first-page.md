@@ -1,5 +1,7 @@
 # A first page: "host is down" for a host that dies with its agent
 
+Date: 2027-01-10. Status: current.
+
 **The problem.** A new team needed a second token, an agent's configuration, a rule file, Alertmanager's YAML and a dashboard from elsewhere. The manual said to prefer `up == 0`, which never fires when the
 agent runs on the host that died.
 

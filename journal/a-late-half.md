@@ -1,5 +1,7 @@
 # What does a rule do when a late half catches up?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** [Windows meet](edges-of-a-pair.md) because each moment has one point at which they end and begin. A late half changes that point afterwards, so a rule lost pages: [Q515](bugs/q515-a-late-half-catches-up.md).
 
 **What won.** A shard notes each half whose point arrives behind the tenant's watermark, with that point's time and the watermark. Those bound the windows that a rule may have evaluated without it. A rule's window that must meet one of them begins at the earliest point of any half.

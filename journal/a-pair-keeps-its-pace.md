@@ -1,6 +1,6 @@
 # When has a half of a pair missed a scrape?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but the bound of 256 siblings [has been replaced](siblings-by-their-times.md).
 
 **Problem.** [The fix for reloads](a-targets-half.md#reloads) joined halves only on proof of a missed scrape, and had grown five kinds of proof, in two strengths. It still did worse than the last release where both halves falter: [U510](bugs/u510-both-halves-are-overdue-at-once.md) and [U511](bugs/u511-a-count-is-short-as-the-second-half-goes.md). And a changed label could still be shown twice: [T730](bugs/t730-a-change-of-label-without-witnesses.md).
 

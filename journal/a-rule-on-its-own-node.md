@@ -1,5 +1,7 @@
 # What does a rule cost once its tenant has one partition?
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** A rule of `--rule-mix real` [cost about 0.9 ms](rules-that-keep-their-windows.md), against an aim of 0.35. And `make check-cost` had said that plain thresholds cost 1.58 times what they did on 9bd76629.
 **The aim is still missed, at 0.50 ms by a method that leaves some out. The 1.58 does not appear when all nodes are counted.**
 

@@ -1,5 +1,7 @@
 # A server of our own for gRPC's port
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** A small request over gRPC cost twice what the same did over HTTP/1, and was the dearest way to send a point ([the lane](the-lane.md#formats)). `net/http` gives each frame to a reader, a serving loop, a writer and the handler.
 Our gate below it added a fifth hand-over, since the reader slept until the handler had been seen.
 

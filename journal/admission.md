@@ -1,5 +1,7 @@
 # One admission controller
 
+Date: 2027-01-08. Status: current, but the window of surges [has been replaced](spare-capacity.md).
+
 Area: Tenants, strangers and overload
 
 **Problem.** Writes, queries and rules each had a feedback loop of their own, and none knew of the others. After a minute without a load balancer, four nodes on two cores refused 37,342 writes while taking writes had only a fifth of their time.

@@ -1,5 +1,7 @@
 # Letting in the agents that teams already run
 
+Date: 2027-01-08. Status: current, but the gate below `net/http` has been replaced by [a server of our own](a-server-for-grpc.md).
+
 **Problem.** A trial with real clients found whole teams shut out. OpenTelemetry's default transport, gRPC, got a parse error, and Datadog's clients got 404.
 Dashboards written for Prometheus's names for OTLP were empty. And Telegraf's strings were dropped without any trace that a tenant could find.
 

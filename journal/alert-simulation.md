@@ -1,5 +1,7 @@
 # Simulating the way from agent to page
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** A false page needs an outage, a sender's backoff and a second fault to line up within seconds. The heartbeat package had some forty stories told one fault at a time, the scheduler had a fake watermark, and `verify`
 plays a minute of faults in a minute. Nothing tried thousands of overlapping faults on the two together, or could repeat one.
 

@@ -1,5 +1,7 @@
 # Which alerts can fire while some of their series are awaited?
 
+Date: 2027-01-08. Status: current.
+
 **Decision.** One that is in breach on the complete series alone, if more series could not undo that. The expression's tree says whether they could.
 
 ## The problem

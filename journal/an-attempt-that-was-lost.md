@@ -1,5 +1,7 @@
 # A first attempt at cheaper writes and reads, whose code was lost
 
+Date: 2027-01-08. Kind: record. Status: undone, since its commits were not kept. It began at 3650af9d.
+
 Five hours of work on top of 3650af9d failed CI once, and neither its commits nor that run's output were kept. Which test failed is not known. An earlier commit of it had passed the whole of CI, and the last two hours had never been through it.
 These figures are from notes. No commit can reproduce them, so none is quoted in the manual.
 

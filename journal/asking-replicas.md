@@ -1,5 +1,7 @@
 # Six ways to ask several replicas, and then one
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Reading the code through, the same loop kept turning up: group some partitions by node, call each node once, merge the answers, and decide when to stop. Each copy had
 been written for its own question, and they had drifted apart where it matters most, in what a silent node costs.
 

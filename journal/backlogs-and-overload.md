@@ -1,5 +1,7 @@
 # Backlogs, overload and who is to blame for a page
 
+Date: 2027-01-01. Status: current, but the special order after a start [has been replaced](long-overloads.md), and so has [the window of writes](admission.md).
+
 Four things were open on the write side: writes that stalled after a power cut, throughput that sank during an overload of small requests, false pages in overloaded benchmarks, and cores.
 **Every figure here is one run**, of three nodes on a few pinned cores of a machine whose other cores were crowded. Runs in one table ran side by side unless it says otherwise. The old code is 31c34a1.
 

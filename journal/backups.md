@@ -1,5 +1,7 @@
 # A backup is files, a restore is writes
 
+Date: 2027-01-01. Status: current, but the bucket's copy of the list of blocks [has been replaced](one-head-in-the-bucket.md), and so have [a restore that overwrites settings](restores-and-edits.md) and [rules that start at once after it](restored-tokens.md).
+
 **Problem.** A backup must be cheap for a busy cluster, and must restore onto a cluster of another size.
 
 | | Backup | Restore |

@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 The first commit at which a whole cluster ran is **`8d60165`**. It has the log, the pointer-free head, decimal chunks,
 watermarks and rules, but no push-down: every query fetches raw series and runs in Prometheus's engine, on one core.
 Later work is measured against it.

@@ -1,5 +1,7 @@
 # From a request to a log entry
 
+Date: 2027-01-01. Status: current, but the intervals [have been replaced](write-path.md), and hashes in the log have given way to [serial numbers](cheaper-ingest.md).
+
 **Problem.** The stand-in sends 5,000 requests a second of 60 points, and each scatters over 8 to 512 partitions. A profile showed that points are cheap
 (about 200 ns to decode one with seven labels, 23 ns to encode it, no allocation) and that *rounds* are dear: each time a partition is written, three replicas go through Raft, however little the entry holds.
 So the questions were how long to gather, and what to send.

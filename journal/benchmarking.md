@@ -1,5 +1,7 @@
 # A benchmark that checks every answer
 
+Date: 2027-01-01. Status: current.
+
 A fast wrong answer is worth nothing, so `tidemark bench` had to check what it times. It also shares a machine with the
 servers, so it had to be cheap, and it had to work on other systems too. [docs/benchmarks.md](../docs/benchmarks.md) has
 the results. This is how the instrument came to be as it is.

@@ -1,5 +1,7 @@
 # Templates that can't take a node down
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** An alert's labels and annotations are Go templates, written by tenants and run on shared nodes. `text/template` has no limit on time or memory and can't be interrupted:
 `{{ range 1000000000000 }}{{ end }}` takes a core for hours, and doubling a string sixty times takes the node.
 

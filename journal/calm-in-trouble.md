@@ -1,5 +1,7 @@
 # Trouble makes less work
 
+Date: 2027-01-08. Status: current. [Fixed bounds](overloads-that-end.md) were added later, since these savings did not end the overloads.
+
 Area: Tenants, strangers and overload
 
 **Problem.** A cluster in trouble did more work than one in health. With the load balancer down, four nodes evaluated 3,383 rules a second early, where 1,500 come due, and used as much processor time with no writes as with all.

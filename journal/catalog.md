@@ -1,5 +1,7 @@
 # A catalog that nothing waits for
 
+Date: 2027-01-01. Status: current, but the bound of 192 MiB, and all rules' text in every node's memory, [have been replaced](rules-on-the-shelf.md).
+
 **Problem.** Nodes must agree on who is a member, where replicas are, and on tenants, rules and tokens. If writes and queries had to ask for that, one small group of nodes would
 be the bottleneck of a thousand, and its loss would stop everything.
 

@@ -1,5 +1,7 @@
 # Fault tests that were changed after they failed
 
+Date: 2027-01-01. Kind: record. Status: current. Later changes have [a page each](changed-tests/README.md).
+
 When a fault test fails, the system is to be fixed. These tests were changed instead, so each change was reviewed against
 two questions: was the old test really wrong, and is the new one as strict? Those that were not as strict have been tightened. One old demand could not be met by any system with those limits, and is now [made wherever it can be](#the-calms-again).
 

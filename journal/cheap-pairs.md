@@ -1,5 +1,7 @@
 # Making pairs cheap to read
 
+Date: 2027-01-08. Status: current, but always reading both halves [has been replaced](a-healthy-pair-reads-one-half.md).
+
 ## The problem
 
 In [the wide benchmark](read-benchmark.md), nearly every query of a pair was slower than VictoriaMetrics's. An hour's sum of rates took 188 µs of processor time for each unevenly stamped pair, where a single series took 15.

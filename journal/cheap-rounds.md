@@ -1,5 +1,7 @@
 # Cheaper rounds of the log
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** A write's latency is mostly its wait for the intake's flush, and flushing sooner cost too much: each round takes messages, syncs and wake-ups on every node. An idle node used 0.06 of a core.
 [Placing replicas in sets](replica-sets.md) cuts the messages. This page has the rest. Figures are from a shared machine, so trust the counts.
 

@@ -1,5 +1,7 @@
 # Cheaper decoding
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Decompressing, decoding, hashing and encoding took a fifth of a point's cost in remote write 1, and other formats cost up to twice as much in all. The target for each was 1.3 times remote write 1.
 
 All figures are from a busy virtual machine, where like runs differed by up to a quarter.

@@ -1,5 +1,7 @@
 # Cheaper ingest
 
+Date: 2027-01-01. Status: current. [The lane](the-lane.md) goes further, and two ideas that it passed over were built later: [huge pages](shared-timelines.md), and [HTTP/2 for gRPC](a-server-for-grpc.md).
+
 **Problem.** A sixth of Harborlight took 12.6 cores, against an aim of 11, and [all of it did not fit in 96](harborlight.md). The profile was flat by function, so we looked for work that need not be done at all.
 
 **How it was measured.** On a 32-core virtual machine that other work kept two times overloaded. Two runs in a row could differ by a fifth there, so builds ran *at the same time*: one on each node of a cluster, or in two

@@ -1,5 +1,7 @@
 # Checking the faster write path against a model
 
+Date: 2027-01-08. Kind: record. Status: current.
+
 **Problem.** [Timelines](shared-timelines.md), [compact blocks](compact-blocks.md), [sweeps](sweeps.md) and the [log's shortcuts](cheap-rounds.md) came together with two settings that delete data. Each had been tested only by its author.
 
 ## What was found

@@ -1,5 +1,7 @@
 # Checking the promises of the pager, dashboards, history and the rest
 
+Date: 2027-01-01. Kind: record. Status: replaced by [a later check](promise-check-after-the-fixes.md).
+
 Since [the last reading](fault-testing.md#a-fourth-reading), Tidemark has gained a pager, saved dashboards, exemplars, usage, remote read, deletion, a bucket and a cache of results. Each came with promises.
 A fifth reader, who wrote none of that code, listed the promises again from the brief, the README and the documents, and only then opened the checker. It read parts of the server after the first runs.
 

@@ -1,5 +1,7 @@
 # Decimal chunks against XOR
 
+Date: 2027-01-01. Status: current, but each series' own copy of its timestamps has been replaced, [in the head](shared-timelines.md) and [in blocks](compact-blocks.md).
+
 **Problem.** The aim was two bytes a point on disk, index included and without loss, and decoding fast enough that a panel over
 100,000 series is not a decoding benchmark. Prometheus and most others use Gorilla's scheme: changes of step for
 times, and each float XORed with the one before. The alternative starts from the fact that most measurements were

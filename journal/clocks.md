@@ -1,5 +1,7 @@
 # Which clock to believe
 
+Date: 2027-01-01. Status: current, but the limit on points from the future [has been replaced](judging-the-date.md), and so has [the clock of retention](running-time.md).
+
 **Problem.** A watermark is a time. If a node's clock jumps ahead, every rule finds no data for the minutes that it skipped, and pages. In
 [the model](late-data.md) that came before the system, clocks that were stepped 10 minutes ahead for 5 s caused 75,000 false pages.
 

@@ -1,5 +1,7 @@
 # Whose connection is closed?
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Anyone who could reach a node could freeze every tenant's alerts. The node counted connections, closed the stalest at its limit, and then had to assume that it had turned a real sender away, so all watermarks froze.
 A write with a made-up token did the same if its client hung up during the look-up. And a connection was counted as 32 KiB whatever it held.
 

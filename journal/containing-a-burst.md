@@ -1,5 +1,7 @@
 # How does a team contain a burst without a person?
 
+Date: 2027-01-08. Status: current, but subtracting dropped series from the count has been replaced by [forgetting them](bugs/t371-drop-rules-and-max-series.md).
+
 **Decision.** A cap for each metric, decided by one node from counts of the shards' indexes. And drop rules in Prometheus's format, whose series stop counting at once. Neither adds a log entry.
 
 ## The problem

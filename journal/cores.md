@@ -1,5 +1,7 @@
 # Fewer cores at the stand-in
 
+Date: 2027-01-01. Status: current, but the flush interval [has been replaced](write-path.md). Reading requests together was undone in ac62a35, and later built another way as [sweeps](sweeps.md).
+
 **Problem.** The stand-in took 6.5 cores, and half of the best rival's is about 5.3. No function stood out. But three costs had something in common:
 they are paid for each round, each parcel or each collection, and not for each point.
 

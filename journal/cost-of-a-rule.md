@@ -1,5 +1,7 @@
 # What a small rule costs
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** 400,000 rules at 30 s are 13,300 evaluations a second. They took 7 cores beside the stand-in, and should take 2, which is 150 µs for each. A typical rule reads a few dozen series.
 
 **Where it went.** We profiled one of six nodes with 100,000 rules and with none, and subtracted. Of 4.25 CPU-seconds, the scans were 2.1, the coordinator and the ruler 0.5, and sending probes 0.2.

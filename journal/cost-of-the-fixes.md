@@ -1,5 +1,7 @@
 # What the bug fixes cost in speed
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 The fixes were measured on the stand-in in batches.
 
 - [The first](#the-first-batch), of cluster version 3, took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.

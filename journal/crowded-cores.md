@@ -1,5 +1,7 @@
 # Early watermarks on crowded cores
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 **Problem.** A fault test on crowded cores [had two early watermarks](fault-testing.md#the-four-that-failed) for one scrape. We guessed that its request had never left the starved test,
 which would put it outside the promise. The record could not show that. Its field `Left` came from a hook of `net/http` that fires when the headers are put into a buffer, not when they are sent.
 

@@ -1,5 +1,7 @@
 # What if a link is cut?
 
+Date: 2027-01-01. Status: current.
+
 **The problem.** With the link between two nodes cut, every partition keeps a majority. Yet each end refused the writes whose leader was the other, until the link was mended. Those refusals held
 the tenants' watermarks, and `tidemark status` showed nothing. Only heartbeats went round the cut, by a detour of their own.
 A node that could not reach Alertmanager kept its partitions' pages to itself for as long as that lasted.

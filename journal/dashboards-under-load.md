@@ -1,5 +1,7 @@
 # Dashboards under load
 
+Date: 2027-01-01. Status: current, but the bound on rule groups that start has been replaced by [one admission controller](admission.md).
+
 **Problem.** At a sixth of Harborlight the largest tenant's panel, of 500,000 series, [took 5.5 s](write-path.md#where-it-ended), where its three CPU-seconds should have taken one. After faults that tenant's dashboards
 timed out for 10 to 25 s while everyone else's were answered. On twelve machines that were half idle, its queries of 40 ms took 5 s.
 

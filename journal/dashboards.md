@@ -1,5 +1,7 @@
 # Where dashboards live, and whose format they have
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Teams come with dashboards, and a UI that cannot keep them is only a query box. There are 30,000 teams. Node Exporter Full, which most of them will bring, is 468 kB of JSON.
 
 ## Where they are stored

@@ -1,5 +1,7 @@
 # A node's death and return
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** At a sixth of Harborlight, write p99 rose from 180 ms to between 785 and 981 when a node was killed, and was 398 to 818 as it returned.
 
 ## The death

@@ -1,5 +1,7 @@
 # How to delete from files that never change?
 
+Date: 2027-01-01. Status: current. [Later fixes](the-bug-fixes.md) also have each call name its tenant's generation.
+
 **Decision.** A deletion is a log entry that ends the open period and leaves a tombstone. Reads apply the tombstone to older data only, and the compactor rewrites the blocks that need it. Deleting a tenant is the same entry
 with a selector that matches everything. Only this design was built. The others below were ruled out by argument.
 

@@ -1,5 +1,7 @@
 # Earlier benchmarks
 
+Date: 2027-01-01. Kind: record. Status: replaced by [the benchmarks](../docs/benchmarks.md).
+
 This was the page of benchmarks until shortly after release 0.1.0. It is kept whole, since it has the only runs of the baseline, of the rivals and of several kinds of load.
 **Its figures are those of the commits that it names,** and some of the weaknesses that it lists have since been mended. [The benchmarks](../docs/benchmarks.md) have the present ones.
 

@@ -1,5 +1,7 @@
 # Where does a pair's window begin and end?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** [One whole half for each window](one-whole-half.md) made every answer some real server's, but not every sequence of answers. A rule that changed halves could skip the seconds between their scrapes, which is [Q310](bugs/q310-a-short-range-misses-a-burst-at-a-takeover.md). A joined window could span too little and stretch a burst, which is [P32](bugs/p32-a-pairs-rate-dips.md). Both were worse than in 8159ec6b.
 
 **What won.** One server's window begins at the very point at which that of a range less an interval before has ended. So we give each moment one such point, that of the most preferred half which is running then, and every window reaches at least that far at both edges. No window needs to know what another has chosen. If the points then span less than one server's, the window takes in one from before its range.

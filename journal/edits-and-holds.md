@@ -1,5 +1,7 @@
 # Random edits under holds, and the pager against Alertmanager
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 The [alert simulation](alert-simulation.md) never really edits a rule, and has no join with `on`, no `limit` and no `query_offset`. Several bugs lived there. Two tests now cover that ground.
 
 ## With holds and without

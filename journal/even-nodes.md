@@ -1,5 +1,7 @@
 # Even nodes from the start
 
+Date: 2027-01-01. Status: current, but the tenants' widths [have been replaced](narrow-tenants.md), and so has [the handing over of all leaders for a minute](calm-in-trouble.md).
+
 **Problem.** With [Harborlight on twelve machines](harborlight-at-half.md), the fullest node had 1.4 times the mean of series, and every write waits for its slowest leader. The largest tenant had 3.75 million series in each of 8 partitions.
 The balancer's first move came after 20 minutes, and after an hour it would have resharded that tenant, which makes all its 30 million series again under 503s.
 

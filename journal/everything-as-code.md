@@ -1,5 +1,7 @@
 # Everything as code
 
+Date: 2027-01-10. Status: current.
+
 **The problem.** In a trial a rule file was deleted, `rules diff rules/*.yml` exited with 0, and its rules kept running. One file applied from two folders ran twice. Both follow from the unit being a list of files,
 named from the working directory. The unit is now a folder, and a namespace is the path within it.
 

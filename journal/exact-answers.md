@@ -1,5 +1,7 @@
 # A graph and a rule get the same bits
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** For a counter that rises by exactly 1 a second, `sum(rate(c[1m])) >= 1` was true at most steps of a range query, and false when asked as instant
 queries or of Prometheus. Someone who checks a rule against its graph would conclude that the rule is broken.
 

@@ -1,5 +1,7 @@
 # The exceptions about answers
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 [The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. Four are about answers. Their ids are those of that list, and not of the bugs that share them.
 
 ## X13: a pair can page where one healthy server would not

@@ -1,5 +1,7 @@
 # The exceptions for failed nodes
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 [The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the exceptions that the documents made. These are X3 to X8, which are about how long alerts wait after a failure.
 Where nothing can be done, we give two histories that look the same to Tidemark. Those are arguments, and not runs, unless a test is named.
 

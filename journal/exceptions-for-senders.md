@@ -1,5 +1,7 @@
 # The exceptions for senders
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 [The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the exceptions that the documents made to the brief. This page takes those about senders that are late, stuck or kept out.
 The exceptions' numbers are not those of the bugs whose ids begin with X. Every test named here was run for this page, and passes unless it is marked.
 

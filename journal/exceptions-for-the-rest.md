@@ -1,5 +1,7 @@
 # The other exceptions
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 [The list of promises](../test/promises/PROMISES.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. This page accounts for those that the pages on [failed nodes](exceptions-for-failed-nodes.md), [senders](exceptions-for-senders.md) and [answers](exceptions-for-answers.md) leave.
 The ids are those of that list, and not of the bugs that share them. X30 is about speed, and stays as it is.
 

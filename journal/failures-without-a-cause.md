@@ -1,5 +1,7 @@
 # Failed runs that had no cause
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 The journal records some failures that nobody traced. We went through those in which a test failed or a promise was at stake, to see which have been explained since and which could still be. Slow figures of benchmarks are left out.
 
 ## Traced

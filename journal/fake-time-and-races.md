@@ -1,5 +1,7 @@
 # A crash in the race detector that was not bad luck
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** The intake's tests once died with a segmentation fault inside the race detector. It did not recur, no frame of the trace was ours, and it was
 written off as a fluke. That was the mistake. Its next appearance failed a whole CI run.
 

@@ -1,5 +1,7 @@
 # Fault testing: how the promises are checked, and what the checks found
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 Tidemark's promises are about what happens while things break, so they need a test that breaks things and a judge that
 can't be talked round. `tidemark verify` is both. Its author wrote the [list of promises](../docs/guarantees.md) and the checker from the
 documents, and has not read the server. All figures here are from its own reports. The runs on one machine shared it with other

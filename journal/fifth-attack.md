@@ -1,5 +1,7 @@
 # A fifth attack: on the defences that were rewritten
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 One day's changes replaced net/http for small writes, the names of series in the log, the scheduler's queue, the loops of `rate` and `sum`, and the purging of blocks. Someone who had written none of that read it, and then attacked it.
 
 The cluster had three nodes on loopback, each with `--memory 512MiB` and two processors. One node was attacked, while an honest tenant wrote through it, raised a new alert every second, and asked it for `/-/ready`, `/metrics` and `/admin`.

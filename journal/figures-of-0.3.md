@@ -1,5 +1,7 @@
 # The figures of 0.3
 
+Date: 2027-01-08. Kind: record. Status: replaced by [the benchmarks](../docs/benchmarks.md).
+
 Every run behind [the benchmarks](../docs/benchmarks.md), in order. The clusters ran on 32-core AMD EPYC virtual machines with 128 GiB, a fresh one for each series of runs. Their hosts had other guests.
 *Withheld* cores are the time that a machine's processors waited for the host's, over the run's length.
 

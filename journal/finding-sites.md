@@ -1,5 +1,7 @@
 # Finding sites
 
+Date: 2027-01-09. Status: current. [What metrics say of a machine](one-host-or-many.md) now overrules the test by names.
+
 Area: Late data
 
 ## The problem

@@ -1,5 +1,7 @@
 # Finishing the wait by sources
 
+Date: 2027-01-08. Status: current.
+
 Area: Late data
 
 [Waiting by sources](waiting-by-sources.md) left three kinds of false page, five missed targets, and a cost that nobody had measured. Finalizing has [its own page](bugs/f423-an-outage-as-the-upgrade-is-finalized.md), and so have [floods](bugs/x6-handshake-flood-holds-all.md#at-version-9-it-is-a-bounded-delay) and [the crash loop](bugs/f520-a-crash-loop-delays-pages-by-three-horizons.md). [A second reader](#how-it-was-attacked) mended five faults.

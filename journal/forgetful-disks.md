@@ -1,5 +1,7 @@
 # Disks that forget, and replicas that start over
 
+Date: 2027-01-01. Status: current, but the clues by which a lone or empty node deduced its past have been replaced by [`tidemark init`](founding.md).
+
 **Problem.** Raft is safe only if a replica keeps its promises. In a prototype, a wiped node that kept its ID voted, and a committed entry vanished. An empty disk is easy, since
 the ID lives on the disk. That leaves a disk restored from an old copy, a log whose last write was damaged, and a replica that is deleted and later wanted again.
 

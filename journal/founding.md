@@ -1,5 +1,7 @@
 # Who founds a cluster?
 
+Date: 2027-01-08. Status: current.
+
 Only an operator does, with `tidemark init`. A node with an empty disk no longer tries to work out whether it is new.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Pages that are held up, and a second reading of the pager
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 ## One alert that is never taken
 
 **An outside Alertmanager.** A 5xx or a closed connection says nothing of its cause, so one alert that a proxy always hangs up on looked like an outage, and its tenant's later pages waited for good.

@@ -1,5 +1,7 @@
 # How do we keep every release's data, and drop its bugs?
 
+Date: 2027-01-08. Status: current. The two cluster versions that are written [have moved on](opening-version-10.md).
+
 Each fix that needed a new format used to keep its bug for clusters that were not finalized. At 8159ec6b `internal/release` named 89 such gates, and 75 files consulted them.
 Yet releases had only ever reached cluster versions 1, 2 and 8. Every redesign would have had to carry the rest.
 

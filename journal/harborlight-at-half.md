@@ -1,5 +1,7 @@
 # Half of Harborlight on 96 cores
 
+Date: 2027-01-01. Kind: record. Status: replaced by [the second attempt](harborlight.md).
+
 This was the first attempt. [The second](harborlight.md) got further.
 
 **Problem.** The aim was all of Harborlight on 96 cores and 256 GiB, for 30 minutes, with dashboards under 200 ms at p99 while a machine dies and returns.

@@ -1,5 +1,7 @@
 # Harborlight on 96 cores
 
+Date: 2027-01-01. Kind: record. Status: replaced by [the runs on 24 machines](where-the-time-goes.md).
+
 **Problem.** The aim was all of Harborlight on 96 cores and 256 GiB, for 30 minutes, with dashboards under 200 ms at p99 while a machine dies and returns. [The first attempt](harborlight-at-half.md) held half of it, and missed the p99 while the machine was dead.
 Since then the [nodes have become even](even-nodes.md), and writes, queries and rules cheaper.
 

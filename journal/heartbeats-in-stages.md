@@ -1,5 +1,7 @@
 # How can thousands of tenants be held without feeding the overload?
 
+Date: 2027-01-09. Status: replaced by [bounded heartbeats](bounded-heartbeats.md).
+
 Area: Tenants, strangers and overload
 
 [Bounded heartbeats](bounded-heartbeats.md) have replaced the stages, which 9bd76629 has.

@@ -1,5 +1,7 @@
 # Hedging on silence
 
+Date: 2027-01-01. Status: current, but the fixed waits before a hedge have been replaced by waits that follow [the other calls](waiting-for-cores.md) and [the round trip](one-round-trip.md).
+
 **Problem.** [The probe](leaderless-reads.md) steers a query away from a node that has already stalled. A node that stalls between the probe and its answer still costs the query the whole stall. The usual cure is a second request after some percentile of past latency, but
 our calls take anything from 0.1 ms to many seconds, so no one delay is right, and a hedge of a large query is just the load that makes it slower.
 

@@ -1,5 +1,7 @@
 # Native histograms in columns
 
+Date: 2027-01-08. Status: current.
+
 ## The problem
 
 A quantile of 9,768 native histograms took seconds, because Prometheus's function copied, subtracted and compacted a whole histogram for each series and step. The aim was 200 ms.

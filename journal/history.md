@@ -1,5 +1,7 @@
 # Where does history live?
 
+Date: 2027-01-01. Status: current, but the way in which a list of blocks is committed to a bucket [has been replaced](one-head-in-the-bucket.md), and so has [a block's layout](compact-blocks.md).
+
 ## The problem
 
 Every replica kept all its history in files of its own, and merged them as part of its snapshots. That did well on three weeks of a small fleet, but a review of what it would mean at 13 months found:

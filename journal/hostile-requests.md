@@ -1,5 +1,7 @@
 # Weigh a request before parsing it
 
+Date: 2027-01-01. Status: current, but the limit on a subquery's steps has been replaced by [a sandbox](sandbox.md).
+
 **Problem.** Tenants share nodes, so one request must never take a node's memory or a core. Queries have budgets for the series, points and time that they use. But those begin when a query runs,
 and the libraries that parse it cannot be interrupted or given a budget. A timeout only abandons the goroutine, which goes on.
 

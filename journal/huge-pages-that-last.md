@@ -1,5 +1,7 @@
 # Huge pages that last
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** The shards' hot tables lie in pages of 8 KiB that [fill huge pages](shared-timelines.md). Yet at full size single prefetch instructions were 3% of all processor time, as if each had to walk the page tables.
 `/proc/PID/smaps_rollup` of `BenchmarkNode -scale 1` showed why: 170 MB were in huge pages as the series were created, and **40 MB once snapshots had begun**.
 

@@ -1,5 +1,7 @@
 # Bringing history in, and letting it leave
 
+Date: 2027-01-01. Status: current, but reading the log only from the end of the newest block [has been replaced](an-import-that-is-whole.md).
+
 **Problem.** A team could move to Tidemark only by running both systems for as long as it needed history, and could not take its data away again.
 
 ## Reading a data folder

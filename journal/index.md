@@ -2,6 +2,16 @@
 
 [The guide](README.md) says where to start. [Bugs](bugs/README.md) and [changed fault tests](changed-tests/README.md) have their own lists.
 
+Each page has its date and status under its title. The date is that of the page's first commit. The rest of the page is left as it was written, so its "now" is of that time.
+
+| The line under the title | Means |
+|---|---|
+| `Date: 2027-01-10. Status: current.` | A decision that still stands |
+| `Status: current, but ...` | The part that it names has been replaced, and it links to the replacement |
+| `Status: replaced by ...` | The linked design has taken its place |
+| `Status: undone in COMMIT.` | It was built and taken out again |
+| `Date: 2027-01-10. Kind: record. Status: ...` | A record of runs, a check or a review. It is true of the commits that it names, and counts as replaced once the same has been done again |
+
 <!-- `make docs` writes the rest from the journal's pages. -->
 
 - [A chart that has run](a-chart-that-has-run.md)

@@ -1,5 +1,7 @@
 # An irregular fleet for the benchmark
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** In the benchmark's fleet nearly every request has the same series in the same order at one time. The next changes to the write path would remember just that, so they could gain much there and nothing for users. We wanted a second fleet that is at least as untidy as real traffic, and whose answers can still all be checked.
 
 ## What `--irregular` adds

@@ -1,5 +1,7 @@
 # Joins, subqueries and native histograms on the nodes
 
+Date: 2027-01-01. Status: current, but calling Prometheus's `rate` for each step of a native histogram has mostly been replaced by [columns](histograms-in-columns.md).
+
 **Problem.** A sixth of 2,422 public dashboard expressions are joins to `kube_pod_info`, `a / b`, `and`, `unless`, or aggregations of them. [Plans](push-down.md) already kept these from
 Prometheus's engine, but every series of both sides was sent to the coordinator, decoded, sorted and joined on one core. That took six to eighteen times as long as a plain sum of the
 same series, and `stats` still called it `fused`. Subqueries and native histograms went to the engine.

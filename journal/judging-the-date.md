@@ -1,5 +1,7 @@
 # The cluster judges its date, and not each sender
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** A point over 10 minutes ahead shows that one of two clocks is wrong. [Each node asked the sender's own
 history](running-time.md#the-future-ask-the-senders-own-clocks) which, and answered an unknown sender with a 503 that held
 no watermark. That made the ordinary case pay for the rare one: a fast agent stopped its relay for an hour, and the relay's

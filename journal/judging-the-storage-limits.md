@@ -1,5 +1,7 @@
 # Which limits of storage can lose data?
 
+Date: 2027-01-08. Kind: record. Status: current.
+
 ## The problem
 
 Work on speed waits until every known bug that loses data or gives a wrong answer is fixed or settled. But some weaknesses were never counted as bugs: the Storage section of the known limits, [D330](bugs/d330-a-list-of-version-8-keeps-a-copys-block.md), and [the remainders that no test shows](the-bug-fixes.md#remainders-that-no-test-shows).

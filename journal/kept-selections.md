@@ -1,5 +1,7 @@
 # Keeping a rule's selection
 
+Date: 2027-01-08. Status: current, but the rule for a full budget [has been replaced](reads-by-kind.md).
+
 ## The problem
 
 A rule selects the same series every 30 seconds. For a sum of rates at one instant, the index was 19% of a node's time, and copying each series' long labels to find its group was 31%. The aim was 0.9 ms for a Kubernetes-style rule of 450 series, from 3.7.

@@ -1,5 +1,7 @@
 # How to list labels among a million dead series?
 
+Date: 2027-01-01. Status: current.
+
 **Decision.** A listing without matchers goes by the labels, and not by the series. On disk, each index has a row for every distinct label and name, with the span of its series' lifetimes.
 In memory, one series that lived in the range is enough to list a label, so the oldest and the newest are tried first.
 

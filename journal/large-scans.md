@@ -1,5 +1,7 @@
 # Large scans, and what a results cache could gain
 
+Date: 2027-01-01. Status: current, but the decision against a results cache [has been reversed](dashboards-under-load.md), and the loops are now [in vector instructions](vector-kernels.md).
+
 **Problem.** 100,000 series should take 200 ms and a million 500, on few cores. [Exact answers](exact-answers.md) had made `sum(rate(...))` dearer, from 2.0 to 2.8 µs a series.
 
 **Where it goes.** On real nodes an hour at 241 steps cost about 6 µs a series for a sum of gauges, and 9 for a sum of rates. In a profile of both, 47% was reading points from files and memory, 18% adding rows to

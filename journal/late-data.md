@@ -1,5 +1,7 @@
 # How long should an alert wait for its data?
 
+Date: 2027-01-01. Status: current, but the freeze and the roll call have been replaced by [waiting by sources](waiting-by-sources.md).
+
 **Problem.** A rule such as "no data from this host for a minute" cannot tell a dead host from a live one whose points are late. Points are late
 mostly when the database itself is in trouble, so its own outage would page every team at once. Tidemark promises the opposite: an alert may be delayed,
 but it never fires, or resolves, on data that is only late.

@@ -1,5 +1,7 @@
 # Reads that need no leader
 
+Date: 2027-01-01. Status: current, but giving up on every majority after 700 ms [has been replaced](marked-with-a-majority.md), and so has [probing before every scan, with one probe at a time](one-round-trip.md).
+
 **Problem.** An answer must hold every acknowledged point, so before a replica reads, it has to learn how far its log must be applied. And one stalled node must not slow a query.
 
 ## The options

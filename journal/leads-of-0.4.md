@@ -1,5 +1,7 @@
 # Leads that the tests of 0.4 left
 
+Date: 2027-01-09. Kind: record. Status: current.
+
 Outside tests saw or suspected these, and had no time to repeat them. None has a page in [the bugs](bugs/README.md).
 
 | Part | Lead | Evidence |

@@ -1,5 +1,7 @@
 # Limits and fair shares before the log
 
+Date: 2027-01-01. Status: current, but the shares of memory and processors have been replaced by [one scheduler and one budget](scheduler.md).
+
 **Problem.** One tenant's burst must neither fill a node nor slow its neighbours. Since an acknowledged point may never be dropped, all of that has to be decided before the log, by many intakes at once.
 What bounds the requests that a node is working on, and makes the others wait, we call a *gate*.
 

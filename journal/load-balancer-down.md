@@ -1,5 +1,7 @@
 # What if the load balancer is down?
 
+Date: 2027-01-01. Status: replaced by [waiting by sources](waiting-by-sources.md), which kept the probes of `--external-url`. The three observers were deleted in c9f2abc1.
+
 **The problem.** Heartbeats say that no data is on its way *through this node*. When the load balancer stops, that is true of every node, so the watermarks go on and every host looks dead.
 After an outage of 60 s, five of six tenants were paged falsely and eight true pages were missed.
 

@@ -1,5 +1,7 @@
 # One host for 512 logs
 
+Date: 2027-01-01. Status: current, but the guess at when to flush [has been replaced](cheaper-ingest.md), and so has [a slow node's handing over of all its groups](calm-in-trouble.md).
+
 **Problem.** A node takes part in some 256 Raft groups, and nearly all of them get an entry every 40 ms. Consensus was settled by
 prototypes (etcd's library held the stand-in's ingest on 0.4–0.5 cores; Dragonboat took 2.1–2.3), so what was left to design was
 everything around it: the disk, the timers, the memory, and a way to test it all.

@@ -1,5 +1,7 @@
 # Ten minutes of overload, and a simpler queue
 
+Date: 2027-01-01. Status: current, but the windows of writes have been replaced by [one admission controller](admission.md).
+
 **Problem.** Offered three times what it could take, a cluster stored 53 to 81% as much in its worst half-minute as in its best, and we had [never run ten minutes](backlogs-and-overload.md#why-an-overload-of-small-requests-sank).
 Meanwhile `scheduler.Queue` had become [two queues in one type](taking-stock.md#what-to-simplify-most-useful-first).
 

@@ -1,5 +1,7 @@
 # Hours of faults
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 **Problem.** No check of the promises had lasted over an hour, or crossed the hourly sealing at its true pace. What grows slowly would not have shown.
 
 Each run had one virtual machine to itself, with the nodes and the checker on it. So power cuts were only simulated. All ran at true speed, with panels, items and every usual kind of fault, one after another. Tidemark's authors ran them, and not on the final code.

@@ -1,5 +1,7 @@
 # Answers that were marked while a majority lived
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** With one machine of twelve dead, [two runs](harborlight-at-half.md#what-is-left-at-half) had 24 and 27 answers marked incomplete, most of them within one second. Two replicas of everything were alive.
 The runs kept no record of why, so we read the path of a query for every way in which it can give up.
 

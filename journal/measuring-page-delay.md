@@ -1,5 +1,7 @@
 # Measuring how late pages are
 
+Date: 2027-01-01. Kind: record. Status: current, but its figures are of the watermark that [waiting by sources](waiting-by-sources.md) has replaced.
+
 **Problem.** The fault tests failed on a false page and never on a late one, so a system that paged nobody for 20 minutes passed them. They also could not see why it waited. The simulation's tenants had four agents at most,
 no pod was ever replaced, every host had the same interval, and the stand-in for vmagent sent in order.
 

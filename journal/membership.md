@@ -1,5 +1,7 @@
 # Who is a node, and where replicas go
 
+Date: 2027-01-01. Status: current, but founding by the nodes themselves has been replaced by [`tidemark init`](founding.md), and spreading replicas over all nodes by [a few sets of nodes](replica-sets.md).
+
 ## Identity belongs to the disk
 
 **Problem.** Raft assumes that a node remembers its votes and its log. A prototype showed what happens otherwise: a wiped node that kept its ID voted, and a committed entry vanished.

@@ -1,5 +1,7 @@
 # What undoes a resolution that arrives after its request was given up?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Alertmanager keeps the last word about a label set. A resolution that timed out can arrive after a later page, and end it until the next repeat, up to 80 s later ([W27](bugs/w27-a-renamed-group-resolves-its-successor.md)).
 The bug was filed for a rule that moves. The new test showed it first with no move at all, for an alert that simply fires again.
 

@@ -1,5 +1,7 @@
 # Where metric metadata lives
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Dashboards ask `/api/v1/metadata` for each metric's type and help. It is small, changes rarely, and arrives constantly: remote write 2.0 attaches it to every
 series of every request, and OTLP to every metric. Any node must be able to answer, also after a restart, and one tenant must not be able to fill anything with it.
 

@@ -1,5 +1,7 @@
 # Muting by the time of the data
 
+Date: 2027-01-09. Status: current.
+
 **Problem.** Rules judge by the time of the data, but silences, time intervals and inhibition went by when an alert arrived. So a cut lost pages ([T313](bugs/t313-a-later-silence-swallows-a-late-page.md), [T312](bugs/t312-inhibition-loses-late-pages.md)), and sent others that were muted.
 Of twelve random histories with silences, intervals, inhibition, twins and a deleted rule, nine paged differently with cuts than without. With this design none of sixty does at a pager.
 

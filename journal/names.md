@@ -1,5 +1,7 @@
 # Calling things what the field calls them
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Tidemark had more than 60 words of its own, such as courier, desk, parcel, muster and steward, and a word list of 69 lines to explain them. Several had three or four
 meanings: a *beat* was a heartbeat, a flush of writes, and the interval between flushes. The comments were written in the same language, so a maintainer who knew Raft and Prometheus
 could not read a file without first reading the others. The statements were packed too. We counted 236 assignments hidden in an `if` or `switch`, 191 lines that assigned three values or more, and 106 places where `&&` met `||` without parentheses.

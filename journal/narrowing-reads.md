@@ -1,5 +1,7 @@
 # How do `extra_label` and `extra_filters[]` narrow a read?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Both were ignored, as were `X-Prom-Label-Policy` and some routes' `match[]`. Somebody who kept their proxy and changed the database behind it lost their access control, with no sign of it.
 
 Several `extra_filters[]` are alternatives, and a node knows only selectors whose matchers must all hold. We reasoned about three ways, and built the last.

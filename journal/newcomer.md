@@ -1,5 +1,7 @@
 # A newcomer follows the docs
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 The docs had been written by the people who built each part. So an engineer who knows Prometheus, and had never seen Tidemark, cloned c0be716 and typed the commands of the how-to pages, without reading the implementation.
 
 That covered the quick start, `make run`, a first change, a real Prometheus with import, export and remote read, the three write protocols, rules, the pager, limits, deleting, usage, tokens, TLS, backups to a folder and to Versity's S3 gateway,

@@ -1,5 +1,7 @@
 # How does a team hear of the pages that are withheld?
 
+Date: 2027-01-08. Status: current, but excusing an SDK's gap has been replaced by [holding the page](pages-that-read-a-hole.md), and [a second silent source now pages anew](what-is-left-of-pages.md).
+
 **Decision.** The early passes say which rules they keep back. The leaders of a tenant's groups pool that, and one of them sends a notice for each set of the rules' labels.
 
 ## The problem

@@ -1,5 +1,7 @@
 # When does a pair's series begin and end?
 
+Date: 2027-01-09. Status: current, but the rule for which half speaks [has been replaced](a-targets-half.md), and so has [the search for witnesses](siblings-by-their-times.md).
+
 **Problem.** Halves were [chosen for each series apart](one-whole-half.md). A series began with either half's first point, and ended with the second half's stale marker. So between the two halves' scrapes, a changed label showed both series. Joins failed, and counts paged ([T201](bugs/t201-a-pair-shows-both-labels.md)).
 
 A series' own points cannot settle it. A stale marker from one half is the same bytes whether the series has ended or that half's scrape has failed, and only the first may end the series. A first point is the same whether the other half is about to scrape or has been dead for a week.

@@ -1,5 +1,7 @@
 # Who commits a list of blocks: the log, or the bucket?
 
+Date: 2027-01-08. Status: current, but sealing by version 8's rules [has been replaced](version-8-leaves-the-bucket.md), and so have [deletions beside lists that are set aside](open-recoveries.md).
+
 ## The problem
 
 The log owned each partition's list of blocks, and the leader saved a copy in the bucket afterwards. But a log can go back, in a recovery or with an old disk, and a bucket cannot.

@@ -1,5 +1,7 @@
 # One host, or a site of many?
 
+Date: 2027-01-09. Status: current.
+
 Area: Late data
 
 ## The problem

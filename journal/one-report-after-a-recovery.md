@@ -1,5 +1,7 @@
 # What is paged after a recovery?
 
+Date: 2027-01-08. Status: current, but the doubt of two windows, and a report without its team's labels, [have been replaced](pages-that-read-a-hole.md).
+
 **Problem.** `tidemark recover` may lose points, and with `--reset` also the record of what has paged. Rules then page for absences that never were ([L56](bugs/l56-rules-page-for-lost-points.md)), and repeat every page since their last edit ([W91](bugs/w91-a-reset-partition-repeats-old-pages.md)).
 Both pages prove that such a spell cannot be told from a true and new one. But both proofs allow only two answers, a page or silence.
 

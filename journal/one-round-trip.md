@@ -1,5 +1,7 @@
 # Can a small panel take one round trip?
 
+Date: 2027-01-10. Status: current.
+
 At [full size](where-the-time-goes.md) the median dashboard query spent 10 ms on its probe, 8 on its calls, and 0.4 scanning. With a zone dark that was 118, 40 and 0.8, and another 19 went on calls that were hedged. So the wait is round trips between busy nodes, and not work.
 
 ## Reading ahead

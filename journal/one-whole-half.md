@@ -1,5 +1,7 @@
 # Which of a pair's points does a query see?
 
+Date: 2027-01-08. Status: current, but a rate's edges at a takeover [have been replaced](edges-of-a-pair.md), and so has [each series' choosing by itself](a-targets-half.md).
+
 **Problem.** [Both halves are stored](pairs.md), and a read spliced them into one timeline before any window was known. A window over a splice then had a short gap, an extra point and two clocks, even if one half had missed nothing in it. `rate`, `increase` and `delta` had 600 lines to undo the splice. Each fix there bred the next bug, and nine were open: Q7, Q9, Q10, Q17, Q26, Q40, Q49, Q51 and P32. The old code is in 8159ec6b.
 
 **What won.** Choose for each series and window. Take the first half that no other shows to have missed a scrape, and run plain PromQL on it. Join halves only if there is none.

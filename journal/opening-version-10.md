@@ -1,5 +1,7 @@
 # Opening version 10, and deleting the writers of version 8
 
+Date: 2027-01-09. Status: current. Its switch, `WritesV9`, was deleted in 5815742d, when upgrades began to roll from version 10.
+
 ## The problem
 
 1a1dfa2e is released with cluster version 9, and many fixes need a new format. A build writes two versions, so version 8 had to go. But 1a1dfa2e let a cluster stay at version 8 for good if its store lacks conditional writes, and this release cannot seal into such a store.

@@ -1,5 +1,7 @@
 # OTLP and line protocol
 
+Date: 2027-01-01. Status: current, but deltas as plain numbers [have been replaced](tallies-of-deltas.md), and so have [JSON through generated types](cheaper-decoding.md) and [the 400 for a string field](agents.md).
+
 ## Reading OTLP
 
 **Problem.** The usual way is to unmarshal into generated types. An empty point is two bytes on the wire and a large struct in memory: a 1 MiB request of them made

@@ -1,5 +1,7 @@
 # More writes than it can take, and a limit on memory that holds
 
+Date: 2027-01-01. Status: replaced by [one scheduler and one budget for memory](scheduler.md).
+
 **Problem.** A cluster that is offered more than it can take should go on taking what it can, and refuse the newcomers and not their neighbours. Ours took less than before.
 The cure is a *window*: a bound on the requests under way, which narrows while they are slow. It took three designs, and [three ranks](#three-ranks) is the one that runs.
 

@@ -1,5 +1,7 @@
 # What becomes of a window that a recording rule cannot finish?
 
+Date: 2027-01-08. Status: current, but the code that read version 8's gaps [has been replaced](the-gaps-of-version-8.md).
+
 **Problem.** A group had one next window. So when a recording rule lacked room, was set aside or needed a lost block, the window committed without its output, and the rule noted a *gap*, which suspended its readers.
 A breach in that time never paged. And the hole belongs to the metric while the note belonged to the rule, so every move, edit and recovery had to hand the note over.
 Four cluster versions had each mended some of those handovers, and eleven bugs were still open: [W22](bugs/w22-a-total-with-left-out-series-misses-a-breach.md), W30, W43, W54, W92, W93, W113, W120, W121, W122 and [D15](bugs/d15-lost-block-stops-a-group.md).

@@ -1,5 +1,7 @@
 # A pager for each of 30,000 teams
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Only an administrator could name an Alertmanager, so a team could not change who is woken without a ticket. Each team needs routes, silences and receivers of its own. Nearly all of them are idle at any moment.
 A team writes its own configuration, so that is hostile input: URLs, templates, regular expressions and YAML. And a page must survive what a point survives.
 

@@ -1,5 +1,7 @@
 # Pages that did not arrive, and files that were refused
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** People tried Tidemark with the configurations that they already had. Four kinds of page never arrived, a chat service was called again at once though it had asked for 20 s, and three kinds of file that Prometheus or Alertmanager loads were refused.
 Nearly every one was a defence of ours that had been drawn round a hostile case, and never tried with an ordinary one.
 

@@ -1,5 +1,7 @@
 # What is paged when points are missing through Tidemark's fault?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Two things leave a *hole* that no wait can fill. `tidemark recover` loses points, and an OpenTelemetry SDK drops those that it cannot send during Tidemark's outage.
 Each had a mechanism of its own, and each paged falsely.
 

@@ -1,5 +1,7 @@
 # Paging for a breach that is already over
 
+Date: 2027-01-01. Status: current, but the fixed five minutes for which a late page stays firing [have been replaced](a-committed-turn.md), and so has [the answer to a request that arrives late](mending-a-late-resolution.md).
+
 **Problem.** After [waiting for late data](late-data.md), a rule group makes up its windows in a few seconds. A breach of a minute in the middle of the outage
 then fires and resolves within the same second. "Never miss a real page" says that someone must hear of it.
 

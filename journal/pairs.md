@@ -1,5 +1,7 @@
 # How does a pair of Prometheus servers count once?
 
+Date: 2027-01-01. Status: current, but the merge of the halves has been replaced by [one whole half for each window](one-whole-half.md).
+
 **Problem.** Most teams run two Prometheus servers on the same targets, so that either may fail. With a label to tell them apart, every sum doubled. Without one, their points interleaved.
 They should count once, and the death of either should leave no gap and page nobody. [Sending data](../docs/sending.md#pairs-of-prometheus-servers) has the rules as users see them.
 

@@ -1,5 +1,7 @@
 # Panels of a held tenant
 
+Date: 2027-01-08. Status: current.
+
 ## The problem
 
 A failed node holds every tenant's watermark. A panel of one host may be complete for longer than that, and [says so](series-watermarks.md).

@@ -1,5 +1,7 @@
 # What a surge of writes does to readers
 
+Date: 2027-01-01. Status: current, but the gates have been replaced by [one scheduler and one budget](scheduler.md). Dropping the log from the page cache was undone in 78e7646.
+
 **Problem.** The cluster accepted 8 million points a second, but dashboards' p99 was 0.5 to 1.2 s at every rate from 2 million up. That the rate hardly mattered was the clue. `--scenario ingest` has
 50 tenants start at once, so its first third of a second brings a million new series, whatever the rate. In a phase of a minute, one bad second is the p99. The benchmark now says how many
 queries took over 200 ms, and when the last of them was.

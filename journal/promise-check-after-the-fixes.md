@@ -1,5 +1,7 @@
 # The promise check after the fixes
 
+Date: 2027-01-02. Kind: record. Status: replaced by [the next check](promise-check-at-version-4.md).
+
 Most of the 176 known bugs of 18c2b0d had just been fixed. Someone who had written none of Tidemark then checked [the list of promises](../test/promises/PROMISES.md) again, with `tidemark-lab verify` and
 [the second checker](../test/promises/README.md), and with new seeds. Every node was a process of its own. The same person fixed seven of the bugs that this found, and each page says how a second reader then attacked the fix.
 The last run was on 3d49825 with local changes. The fixes that came later, such as H12 to H14, L27 to L32 and Z20, have had only CI's fault tests, so the check must be repeated.

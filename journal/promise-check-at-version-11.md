@@ -1,6 +1,6 @@
 # The promise check at version 11
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Kind: record. Status: current.
 
 Area: Checking the fixes
 

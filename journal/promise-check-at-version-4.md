@@ -1,5 +1,7 @@
 # The promise check at version 4
 
+Date: 2027-01-02. Kind: record. Status: replaced by [the next check](promise-check-at-version-5.md).
+
 After [the last check](promise-check-after-the-fixes.md) came the fixes of cluster version 4. Someone who had written none of Tidemark then checked [the list of promises](../test/promises/PROMISES.md) again, with `tidemark-lab verify` and
 [the second checker](../test/promises/README.md), and with new seeds. Every node was a process of its own. The same person fixed the two bugs that this found.
 

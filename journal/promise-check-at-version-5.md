@@ -1,5 +1,7 @@
 # The promise check at version 5
 
+Date: 2027-01-02. Kind: record. Status: replaced by [the next check](promise-check-at-version-6.md).
+
 Someone who had written none of Tidemark checked [the list of promises](../test/promises/PROMISES.md) again, as [last time](promise-check-at-version-4.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those failed G9 by a fault of its story, and another broke L3 ([P36](bugs/p36-a-returning-quota-owner-trusts-an-old-count.md)), which the table below does not count.
 

@@ -1,5 +1,7 @@
 # The promise check at version 6
 
+Date: 2027-01-02. Kind: record. Status: replaced by [the next check](promise-check-at-version-7.md).
+
 Someone who had written none of Tidemark checked [the list of promises](../test/promises/PROMISES.md), as [last time](promise-check-at-version-5.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. All 64 stories were played on one commit, adaa99ff. Four fixes followed: first that of P60, and then those of P61, of D46 and D55, and of D26.
 Only [some broad stories](#after-the-last-fixes) were played after those, the last of them at 4cfbd8c9.

@@ -1,5 +1,7 @@
 # The promise check at version 7
 
+Date: 2027-01-03. Kind: record. Status: replaced by [the next check](promise-check-at-version-8.md).
+
 Someone who had written none of Tidemark checked [the list of promises](../test/promises/PROMISES.md), as [last time](promise-check-at-version-6.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. No run that failed was played again in the hope that it would pass.
 

@@ -1,5 +1,7 @@
 # The promise check at version 8
 
+Date: 2027-01-03. Kind: record. Status: replaced by [the next check](promise-check-at-version-9.md).
+
 There was an early check, before the fixes of cluster version 8, and [a final one](#the-final-check) after them.
 
 ## The early check

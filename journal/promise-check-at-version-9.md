@@ -1,5 +1,7 @@
 # The promise check at version 9
 
+Date: 2027-01-08. Kind: record. Status: replaced by [the next check](promise-check-with-real-senders.md).
+
 Someone who had written none of the changes of cluster version 9 checked [the promises](../test/promises/PROMISES.md) with new seeds, beginning with ordinary use. Of 88 runs, 14 failed. No run lost an acknowledged point, or had an answer that was silently short.
 A run was played again only after a fix. The last fixes of late data, F420 to F422 and F424, came after the last commit that was checked.
 

@@ -1,5 +1,7 @@
 # Checking the promises during the fixes of 0.4
 
+Date: 2027-01-09. Kind: record. Status: replaced by [the next check](promise-check-at-version-11.md).
+
 ## After the first fixes
 
 An outside test ran 52ce6e3e on four cores. It recorded what clients sent and got back, and checked that against a list of 205 promises from the brief and the documents.

@@ -1,5 +1,7 @@
 # The promise check with real senders
 
+Date: 2027-01-08. Kind: record. Status: replaced by [the next check](promise-check-with-sweeps.md).
+
 Someone who had written none of Tidemark checked [the promises](../test/promises/PROMISES.md) with new seeds, as the admission controller and the ruler's new queue came in. [The last check](promise-check-at-version-9.md) had not kept its stories with real senders, so they were built again, and are now [part of the second checker](../test/promises/README.md#real-senders).
 
 No run lost a point, or had an answer that was silently short. One had false pages, and lost true ones, as did one of two more that traced its cause and are not counted below. Every node was a process of its own, with its disk in memory. The runs shared four to nine cores, which were mostly over 90% busy.

@@ -1,5 +1,7 @@
 # The promise check with sweeps
 
+Date: 2027-01-08. Kind: record. Status: replaced by [the next check](promise-check-of-0.4.md).
+
 Someone who had written none of Tidemark checked [the promises](../test/promises/PROMISES.md) with new seeds. Since [the last check](promise-check-with-real-senders.md), writes are [served in sweeps](sweeps.md), the head and the blocks have new formats, and elections, catching up, placement, the watermark's ticks and many plans have changed. Teams have controls of their own.
 
 No run lost a point, gave a wrong or silently short answer, paged falsely or lost a page. Pages came late in three ways, of which one is fixed. Every node was a process of its own, with its disk in memory. The runs shared five cores, which were mostly 40 to 85% busy and for a minute or two over 90%, and at the end sixteen. For part of the time, simulations at the lowest priority took what was left.

@@ -1,5 +1,7 @@
 # PromQL where the data is
 
+Date: 2027-01-01. Status: current, but joins on the coordinator alone [have been replaced](joins.md), and there is now [a results cache](dashboards-under-load.md).
+
 **Problem.** The first read path (80efd05) sent every point to one node and ran Prometheus's engine there. It was right, and at the baseline commit the 100,000-series panel took over ten seconds, and the engine alone 28% of each node's processor time.
 
 **The shape.** Each node computes as much as it can from its own series, in one loop, a *kernel*, and sends only the result. A series becomes a row with one float for each step, with Prometheus's staleness marker where there is no value. A node takes one series at a time through window, scalar operators and aggregation, and sends the groups. The asker merges

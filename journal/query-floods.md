@@ -1,5 +1,7 @@
 # Large queries give way
 
+Date: 2027-01-01. Status: replaced by [one scheduler](scheduler.md), which kept giving way and newest first.
+
 **Problem.** Queries get a node's cores a millisecond at a time, fairly between tenants, so we expected a flood of huge queries to hurt only its sender. The benchmark's `flood-queries` said otherwise. With six nodes sharing 15 cores, the neighbours'
 query p99 was 2.2 s and their writes took 5 s in the median. Turns order the queries of one process. Writes and the log take no turns, and each of six processes believed that all the cores were its own.
 

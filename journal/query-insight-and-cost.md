@@ -1,5 +1,7 @@
 # How does a team find what costs it?
 
+Date: 2027-01-08. Status: current.
+
 **Decision.** Each node remembers in memory the queries that it coordinates, and an endpoint asks all nodes. `retention_rules` are ordinary deletions, made for the team.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Queues in front of Tidemark
 
+Date: 2027-01-09. Status: current.
+
 Area: Late data
 
 ## The problem

@@ -1,5 +1,7 @@
 # A wide benchmark of reads
 
+Date: 2027-01-08. Status: current. [A later run](reads-by-kind.md) has newer figures.
+
 ## The problem
 
 On [the stand-in](benchmarking.md), dashboards were several times as fast as VictoriaMetrics's. But the stand-in has short labels, even timestamps and a handful of shapes, and those were what we had tuned.

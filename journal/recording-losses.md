@@ -1,5 +1,7 @@
 # Recording a loss must not cost tenants times history
 
+Date: 2027-01-08. Status: replaced by [waiting by sources](waiting-by-sources.md), which keeps no losses. The code stays to apply logs of cluster version 8.
+
 Area: Late data
 
 ## The problem

@@ -1,5 +1,7 @@
 # A refusal must bring the data back
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Under overload, or at a tenant's limit, a write has to be refused. That loses nothing only if the sender tries again, and whether it does depends on the status.
 We read the source of four senders before choosing one.
 

@@ -1,5 +1,7 @@
 # Regular expressions, and other long work on few series
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** `(?:a?[ab]?){1000}`, thirty times over, is within the limit on a pattern's size. Matched against 200 label values of 4 kB, it ran for minutes past its timeout, and on
 two cores no other query was answered. The index paused after every 256 values, as if all matches cost the same. One match costs the size of the pattern times the length of the value.
 

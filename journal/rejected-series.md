@@ -1,5 +1,7 @@
 # Who learns that series were rejected?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** The remedy for a burst hid real pages. After `tidemark tenant reject checkout_total`, a healthy pod began to fail. Its `checkout_total{code="500"}` was new, so it was rejected. Its alerts stayed inactive with no note, answers were complete with no warning, and `TidemarkSeriesLimit` had resolved. The full tenant's `ALERTS` were not stored either.
 
 We reasoned about four places for the knowledge, and built the last.

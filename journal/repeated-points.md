@@ -1,5 +1,7 @@
 # A point that comes twice is dropped when it is read
 
+Date: 2027-01-01. Status: current, but a second value's silent loss has been replaced by [a 400](second-values.md), and old points are now [compared before the log](comparing-before-the-log.md).
+
 **Problem.** Repeats are ordinary here. A sender resends a whole request after [a 503](refusing.md), and an intake resends to a leader whenever it is in doubt. Points also come in any order, from as far back as
 the retention. Yet a query must see each point once, and every replica must choose the same value if two differ.
 

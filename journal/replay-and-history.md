@@ -1,5 +1,7 @@
 # How does a team learn what paged, or would have?
 
+Date: 2027-01-08. Status: current.
+
 **Decision.** A replay runs in the client, with the ruler's own code. The history reads changes of state from `ALERTS`, and keeps only what nothing else records.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Replicas in a few sets of nodes
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** Placement broke ties by a hash, so that each node shared groups with as many others as it could. But a round of the log costs four messages for each pair of leader and follower,
 and a sync on each follower, whatever the number of groups. With 48 nodes, a leader's 11 groups had 17 different followers, so almost nothing was shared.
 

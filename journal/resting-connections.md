@@ -1,5 +1,7 @@
 # Connections that wait
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** An agent's connection is idle for all but a thousandth of its life. Each kept a goroutine and two buffers, was charged 32 KiB or 64 with TLS, and was polled by `CatchUp` every second.
 Harborlight's 2.5 million would have been charged 76 to 153 GiB.
 

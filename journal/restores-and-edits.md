@@ -1,5 +1,7 @@
 # Restores and later edits
 
+Date: 2027-01-09. Status: current.
+
 One command serves four purposes: moving to a new cluster, filling in a lost block, bringing back what a recovery lost, and undoing a mistaken deletion. It replaced settings, rules and pagers in all four, which [lost pages](bugs/t408-restore-undid-later-edits.md) in the second.
 
 ## The options

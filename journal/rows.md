@@ -1,5 +1,7 @@
 # Rows in memory, and no shapes on the wire
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** [At full size](where-the-time-goes-again.md) the nodes took 63 cores and 127 GiB, for targets of 55 and 110. A target's series are created together and written together, but all that follows
 from that was stored, and worked out, for each series. The plan was rows from the socket to the head: the intake hashes the raw labels of a scrape into one *shape*, the leader looks up one row, and the replicas append to one *tile*.
 It was to bring a sixth of Harborlight from 8.5 cores and 18.4 GiB to 3.9 and 12.

@@ -1,5 +1,7 @@
 # What a tenant's rules may cost
 
+Date: 2027-01-01. Status: current, but leaving out series that other rules read has been replaced by [owing the window](owed-windows.md).
+
 **Problem.** Outside tests killed a node with 64 invalid groups posted at once, and again with 100 valid groups that held 911 MiB.
 A rule with `{{ $value }}` in a label made 4.1 million `ALERTS` series for a tenant whose `max_series` was 5,000.
 There were limits on one group's text and on the number of rules, but none on anything that a node runs out of.

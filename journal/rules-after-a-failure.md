@@ -1,5 +1,7 @@
 # What rules cost when a node fails, and when they are loaded
 
+Date: 2027-01-01. Status: current, but an early pass for every held rule has been replaced by [reading ahead](reading-ahead.md).
+
 **Problem.** At [half of Harborlight](harborlight.md), a dead machine took the dashboards' p99 from 65 ms to between 220 and 1,300. Every tenant is held then, so rules are evaluated early, and afterwards every group catches up at once.
 Loading 400,000 rules [tripled the p99](dashboards-under-load.md#rules-that-catch-up) too. Letting only a few groups start at a time had spread that work out. Here we looked for work that need not be done.
 

@@ -1,5 +1,7 @@
 # Comparing rules with Prometheus's rule manager
 
+Date: 2027-01-09. Status: current.
+
 ## The problem
 
 The ruler's oracles compared a history with faults against the same history without. A bug that both runs share passes that, as T311 and T314 did. Their world also has no real shards, so it knows nothing of pairs, deltas or reserved labels.

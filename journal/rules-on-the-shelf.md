@@ -1,5 +1,7 @@
 # Must every node hold all rules?
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** In a run of Harborlight on 24 machines each node had 85 to 103 MB of rules' text in its heap, 48 MB in the buffer with which it saved the catalog, and about 60 MB of tenants' records.
 The 400,000 rules took 145 of the catalog's 192 MiB of room, so twice as many were refused. The plan was to move the text to each tenant's partition. **It stays in the catalog, compressed, and leaves the heap for the disk. The ceiling is eight times as high, and is not gone.**
 

@@ -1,5 +1,7 @@
 # Whose fault is a rule's error?
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** A rule that fails has lost its window, and perhaps a page. A rule that waits holds up its group. So every error must be sorted rightly, and the test is whether it would also happen on an idle cluster.
 A review found one that was not: a refusal for memory counted as the rule's own unless the node was nearly full. Following every way in which a rule's query can end found two more. Each has a test in `internal/query/rules_test.go` that failed first.
 

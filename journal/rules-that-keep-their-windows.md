@@ -1,5 +1,7 @@
 # What do real rules cost?
 
+Date: 2027-01-10. Status: current.
+
 The benchmark's rules were thresholds on a few dozen series, and [cost little](cost-of-a-rule.md). `tidemark-lab bench --rule-mix real` adds Kubernetes-style joins, burn rates of up to six hours and recording rules.
 An evaluation then took 1.5 to 2 ms of processor time, or 20 to 27 cores for 400,000 rules. **It now takes about 0.9 ms. The aim was 0.35, and that is missed.**
 

@@ -1,5 +1,7 @@
 # Rules that read rules
 
+Date: 2027-01-01. Status: current, but leaving out a recording rule's new series at `max_series` has been replaced by [owing the window](owed-windows.md).
+
 **Problem.** The watermark vouches for what agents send. It says nothing of a recording rule's output, which is written *behind* the watermark, by
 another node, perhaps minutes later. During catch-up a reader with few windows overtakes a recorder with many, and sees a gap. We call a group
 whose output another reads its *feeder*.

@@ -1,5 +1,7 @@
 # The date alone decides nothing for good
 
+Date: 2027-01-08. Status: current, but asking each sender's own clocks about points from the future [has been replaced](judging-the-date.md).
+
 **Problem.** Hiding a point, and answering 400 or 401, went by the date. So nodes tried to prove the date, with a file of
 "proven" time, a probation of six hours, and three rules on their senders' votes. Two marked tests showed that no proof
 works. A date that the senders share passes the probation ([K19](bugs/k19-wrong-date-that-nobody-contradicts.md)), and a

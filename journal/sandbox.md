@@ -1,5 +1,7 @@
 # A sandbox for Prometheus's engine
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** `count(last_over_time(count_values("<100,000 x>", vector(time()))[1d:1s]))` reads no data, and took a node past its `--memory`. Saved as a rule, it
 killed each node that took the group over. The engine counts samples and nothing else. We had [already patched](hostile-requests.md) two such expressions, with the limits
 `subquery_steps` and `label_size`, and this was the third. The fuzzer described below took b60e70b past its memory within its first 140 queries.

@@ -1,5 +1,7 @@
 # What grows with the cluster
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 **Problem.** Everything had been built and measured on six nodes, where each holds 256 replicas and they share every message and every fsync. On 1,000 nodes each holds one or two, and they share nothing.
 We wanted to know what gives way first.
 

@@ -1,5 +1,7 @@
 # One scheduler and one budget for memory
 
+Date: 2027-01-01. Status: current, but the window of writes and the bounds on starting queries have been replaced by [one admission controller](admission.md).
+
 **Problem.** Writes had four semaphores, three ranks and three windows, and queries had five kinds of queue, a concurrency limit and rests. Each had been added for a measured reason ([writes](overload.md), [queries](query-floods.md)),
 but together they sensed a shortage of processors in four ways, and nobody could say what they would do. An overload in small requests still collapsed a cluster.
 

@@ -1,5 +1,7 @@
 # Scheduling 400,000 rules
 
+Date: 2027-01-01. Status: current, but releasing windows evenly has been replaced by [keeping time with the writes](cost-of-a-rule.md).
+
 **Problem.** Six nodes and 400,000 rules make 67,000 rules a node, 2,200 every second. The work is the queries. The scheduler's job is to cost nothing beside
 them and to keep them out of the dashboards' way. All figures here are from `tidemark bench` on a machine shared with other heavy work.
 

@@ -1,5 +1,7 @@
 # Attacking the safety fixes afresh
 
+Date: 2027-01-01. Kind: record. Status: current, but holding the readers of series that were left out has been replaced by [owing the window](owed-windows.md).
+
 Someone who had written none of the fixes for [queries](sandbox.md), [connections](connections.md) and [rules](rule-limits.md) attacked them, and took up what their authors had left open.
 
 ## Alerts on series that were left out

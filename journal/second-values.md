@@ -1,5 +1,7 @@
 # Telling a sender that its value was not kept
 
+Date: 2027-01-08. Status: current, but for points that reach into an earlier period, reading back has been replaced by [comparing before the log](comparing-before-the-log.md).
+
 ## The problem
 
 Of two values for one series and millisecond the first stays, which is what makes a retry harmless. But the second got 2xx too. Ordinary input met that: two OpenTelemetry libraries in one process counted 1 for a true 101, two InfluxDB points 200 µs apart summed to 10 for 35, and two buckets or two clusters' Thanos blocks became one series.

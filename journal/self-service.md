@@ -1,5 +1,7 @@
 # How does a team change its settings without raising its own limits?
 
+Date: 2027-01-08. Status: current.
+
 **Decision.** A team's limits are kept apart from the operator's, and the stricter is in force. A token's selector closes every route that does not say that it can be narrowed.
 
 ## The problem

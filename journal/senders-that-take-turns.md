@@ -1,5 +1,7 @@
 # Senders that take turns
 
+Date: 2027-01-09. Status: undone in ef9a4934. [One writer for each series](one-writer.md) took its place.
+
 This design lost. [A series has one writer](one-writer.md) took its place.
 
 Five bugs had one shape: [T627](bugs/t627-workers-of-one-instance-share-a-series.md), [Y640](bugs/y640-two-versions-of-one-library.md), [A7](bugs/a7-with-name-translation-two-spellings-in-separate.md), [A10](bugs/a10-tenants-from-before-030-mix-scopes-and.md) and [T732](bugs/t732-older-tenants-keep-their-otlp-labels.md). Naming a series leaves out something in which two senders differ, so their counters interleave. A true rate of 2 was 144.

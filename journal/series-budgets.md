@@ -1,5 +1,7 @@
 # Series budgets by label
 
+Date: 2027-01-10. Status: current.
+
 **The problem.** A trial gave one target 30,000 series against a `max_series` of 10,000. Its Prometheus stalled on 503, all five of its targets went stale, and a host that died then
 paged after 6 min 44 s. `max_series_per_metric` would not have helped with the burst spread over 100 metrics.
 

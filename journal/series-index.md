@@ -1,5 +1,7 @@
 # One index for a node, and an archive for the rest
 
+Date: 2027-01-01. Status: current, but blocks without labels [have been replaced](history.md), and so has [the index's entry for each series](rows.md).
+
 **Problem.** Files belong to partitions, so that a replica can move. The index in memory need not. One for each partition is
 simpler: it goes when its shard does, and no two logs share a lock. But a large tenant is on hundreds of partitions, each
 with one series of a host, so every label would be stored, and every matcher looked up, hundreds of times.

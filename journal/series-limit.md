@@ -1,5 +1,7 @@
 # How does a sender get past the series limit?
 
+Date: 2027-01-01. Status: current.
+
 **Decision.** The refusal stays a 503. Tidemark pages the tenant with the sender, the series and the one command that ends it, and the tenant can run that command without an administrator.
 
 ## The problem

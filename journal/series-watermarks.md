@@ -1,5 +1,7 @@
 # Why should one sender's trouble delay every alert?
 
+Date: 2027-01-01. Status: current, but losses and rolls have been replaced by [waiting by sources](waiting-by-sources.md), and most early passes by [reading ahead](reading-ahead.md).
+
 **Problem.** Tidemark avoided false pages by stopping a whole tenant, or all of them, and ordinary events kept them stopped. One upload abandoned every 80 s stopped a tenant's pages
 for as long as we watched, though no rule read that agent. A node that crashed every minute made pages up to 535 s late, and a fault every 30 s up to 1,265 s.
 Yet an alert about one host needs only that host's points, and a shard can see whether it has them. Read [the first design](late-data.md) before this page. [On call](../docs/on-call.md#how-the-waiting-works) has the rules as they now stand.

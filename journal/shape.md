@@ -1,5 +1,7 @@
 # One program, one Raft log for each partition
 
+Date: 2027-01-01. Status: current, but eight partitions for each tenant have been replaced by [one](narrow-tenants.md).
+
 **Problem.** A point must survive the loss of a node from the moment it is acknowledged, at 8 million points a second, over 512 partitions, and
 the result should be something that a small team can run.
 

@@ -1,5 +1,7 @@
 # Timelines in place of tiles
 
+Date: 2027-01-08. Status: current, but the heads' share of the pool of huge pages [has been replaced](huge-pages-that-last.md).
+
 **Problem.** Applying a point three times cost 0.9 µs, and a series' head took 76 to 95 bytes. A target's series have the same timestamps, and each kept its own copy. An append also missed the cache twice in a row: for the series' stream, and for the end of that stream.
 
 A prototype kept *tiles*: 30 series of one target for 20 scrapes, with one column of times. It needs whole scrapes in one order, and a second kind of head for all else. Half of [the irregular fleet](irregular-fleet.md) would have been in that second kind. So we looked for one mechanism.

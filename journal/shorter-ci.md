@@ -1,5 +1,7 @@
 # A shorter CI
 
+Date: 2027-01-08. Status: current, but the stages that ran in turn have been replaced by [one pool](one-pool-for-ci.md).
+
 **Problem.** CI took 40 to 45 minutes on 32 cores, and needed the machine to itself. `make test` alone took seven minutes there, which put it out of a newcomer's reach.
 
 ## Where the time went

@@ -1,5 +1,7 @@
 # How do people sign in, and read several tenants?
 
+Date: 2027-01-08. Status: current.
+
 **Decision.** A person's ID token is their bearer token, and its groups are their rights. A read of several tenants is an ordinary read of each, joined below Prometheus's engine.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The log's simulation, and what it found
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** The log's worst bugs need three or four things to go wrong in a certain order. A real cluster under faults tries few of those orders, and can't repeat the one that failed.
 
 `test/sim/logs` runs the production core, write-ahead log, checkpoint store, tally, watermark and rule ledger on one goroutine, from a seed. A seed picks one to six nodes, up to four groups, and limits so small that

@@ -1,5 +1,7 @@
 # A leader on a bad link
 
+Date: 2027-01-01. Status: current. [A later rule](a-zone-at-full-load.md) keeps a leader whose group has no majority without it.
+
 **Problem.** The fault test gave one node 222 ms of delay and 28% loss, and writes at the *sound* nodes took over 10 s. Nearly every write touches a partition that the bad node leads.
 Nothing was lost, but one failed node had stopped everyone.
 

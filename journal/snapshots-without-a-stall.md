@@ -1,5 +1,7 @@
 # A snapshot that holds up nobody
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** No entry of a partition is applied while its snapshot is *captured*, so its writes wait, and so do the queries that wait for them. And after a burst of series, the snapshot that evicts them held the shard's lock while it went through every slot three times.
 
 `BenchmarkStalls` in `internal/partition` has a partition as full as one of Harborlight's: 300,000 series, 60,000 descriptions of metrics and 20,000 recorded series. It then forgets and evicts a burst of 400,000. Three runs each, alternately:

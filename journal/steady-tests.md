@@ -1,5 +1,7 @@
 # Running the tests again and again
 
+Date: 2027-01-02. Kind: record. Status: current.
+
 One test that fails by chance stops a whole change from landing. The bug fixes added over 600 tests to `make test` and `make test-e2e`, and most had run only a few times.
 So we repeated them on seven cores that were kept crowded, and read the new tests of real processes for what they leave to chance.
 

@@ -1,5 +1,7 @@
 # Stopping a node so that nobody notices
 
+Date: 2027-01-01. Status: current, but the roll call after a stop has been replaced by [waiting by sources](waiting-by-sources.md).
+
 **Problem.** A crash costs an election, failed writes, and [a freeze](late-data.md) of every tenant's alerts for 90 s. An upgrade restarts each node in turn, and should cost none of that.
 
 The hard part is the watermark. A node's heartbeats claim that nobody who tried to reach it has been turned away unrecorded. So there must be no moment at which it still sends heartbeats and

@@ -1,5 +1,7 @@
 # What is the `increase` of a subquery of deltas?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** It gave 43.2 for a true 66, because the samples were taken for running totals.
 
 Our first thought was to add the samples up. That is right only if there is one delta for each step. Otherwise a subquery repeats some and skips others, and under `sum` the label that marks them is gone too. Making running totals of them first would give an extrapolated answer that depends on where the graph begins. Neither was built.

@@ -1,5 +1,7 @@
 # Serving small writes in sweeps
 
+Date: 2027-01-08. Status: current, but the coroutines have been replaced by [the lane](the-lane.md).
+
 **Problem.** A point cost 5.9 µs with three copies, in requests of 60, and nearly half of that was paid for each request. No function stood out.
 Each request woke a thread or several, ran on cold caches, and then only waited for the next flush. Its answer woke threads again.
 

@@ -1,5 +1,7 @@
 # Taking stock
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 We set out to carry more load with fewer mechanisms. This page says whether the code became simpler between b60e70b and 59cad96, and what its next maintainer should do first.
 **It did not.** One scheduler replaced several, but the product grew by three quarters, and its constants and feedback loops grew with it.
 

@@ -1,5 +1,7 @@
 # Deltas that add up, and retries that do not
 
+Date: 2027-01-08. Status: current.
+
 ## The problem
 
 The Collector's `statsd` receiver exports each client apart, with the same start time and time to the nanosecond, and with nothing that names the client. The first delta of a millisecond stayed. Others got 400 if their value differed, and were taken for retries if not.

@@ -1,5 +1,7 @@
 # The assumptions that are left
 
+Date: 2027-01-09. Status: current.
+
 Area: Late data
 
 [The promise about late data](../docs/watermark.md#what-the-promise-assumes) has ten assumptions. For each, here are two histories that leave Tidemark the same record and need different answers. In the first, data is only late, and nothing may page. In the second, a page must come. Tidemark answers both as it must the second.

@@ -1,5 +1,7 @@
 # The bug fixes: what was wrong, and what still is
 
+Date: 2027-01-02. Kind: record. Status: current, but its tables of open bugs have been replaced by [the known issues](../docs/known-issues.md).
+
 Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../test/promises/PROMISES.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
 Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 580 in all. This page is the one to read first.
 

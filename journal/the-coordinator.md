@@ -1,5 +1,7 @@
 # The coordinator's part of a query
 
+Date: 2027-01-08. Status: current.
+
 ## The problem
 
 [The wide benchmark](read-benchmark.md) found three kinds of loss that no faster scan could mend.

@@ -1,6 +1,6 @@
 # What do narrow tenants, rows and the cheaper request save together?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Kind: record. Status: current.
 
 Each has a page with its own gain: [narrow tenants](narrow-tenants.md), [rows](rows.md), [the request](the-cost-of-a-request.md) and [standing panels](standing-panels.md). These runs have all of them.
 

@@ -1,5 +1,7 @@
 # The cost of a request
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** [The lane](the-lane.md) saves 14% on three nodes, but [at full size](where-the-time-goes-again.md) the row "Writes" went from 18.9 cores to 19.3. Serving requests was still a quarter of the profile.
 
 ## Why the row did not fall

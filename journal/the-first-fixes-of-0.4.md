@@ -1,5 +1,7 @@
 # The first fixes of 0.4, and what they cost
 
+Date: 2027-01-09. Kind: record. Status: current.
+
 ## What we learned
 
 Each group of fixes was given to an outside test, which was asked for whatever had become worse than in 1a1dfa2e. Those tests found 26 regressions, although every fix passed its own case and its own oracle. Most had one of three shapes.

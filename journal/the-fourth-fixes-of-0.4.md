@@ -1,5 +1,7 @@
 # The fourth fixes of 0.4, and what is left
 
+Date: 2027-01-09. Kind: record. Status: current.
+
 T1501, T1502 and T1503 are fixed, and T1500 in part. Outside tests found more bugs than that.
 
 ## What we learned

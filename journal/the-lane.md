@@ -1,5 +1,7 @@
 # A lane for plain writes
 
+Date: 2027-01-10. Status: current.
+
 **Problem.** After [sweeps](sweeps.md), a request of 63 points with TLS and a token still cost its intake 212 µs. Its points were about 40 of those, and its one read and one write 21.
 [At full size](where-the-time-goes.md), serving swept requests was over a third of all processor time. No function stood out but the heartbeats' survey.
 

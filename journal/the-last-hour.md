@@ -1,5 +1,7 @@
 # Where the last hour lives
 
+Date: 2027-01-01. Status: current, but the head's layout [has been replaced](shared-timelines.md), and so has [the merging of files](history.md).
+
 **Problem.** A node of the stand-in has 2.5 million series and should stay near 1.1 GiB in all. An hour of a series is over 200 points,
 about 400 bytes. Keeping that in memory, as the prototype did (810–880 bytes a series, from prototypes), spends the
 whole budget on points before the first label. Yet the last hour is what dashboards read.

@@ -1,5 +1,7 @@
 # The second fixes of 0.4, and what they cost
 
+Date: 2027-01-09. Kind: record. Status: current.
+
 ## What we learned
 
 Every fixer had read [what went wrong the first time](the-first-fixes-of-0.4.md), and was told that what worked in 1a1dfa2e must give the same result. Outside tests of their fixes still found 36 regressions, most within a quarter of an hour. So a warning does not replace the test, and the time to mend must be planned.

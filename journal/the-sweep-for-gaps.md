@@ -1,6 +1,6 @@
 # Can overdue series take the place of following every sender?
 
-Date: 2027-01-10. Status: the sweep [has been removed](following-senders-cheaply.md).
+Date: 2027-01-10. Status: undone in 7542a511. [A later page](following-senders-cheaply.md) says why.
 
 Area: Late data
 

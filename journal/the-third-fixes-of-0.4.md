@@ -1,5 +1,7 @@
 # The third fixes of 0.4, and what they cost
 
+Date: 2027-01-09. Kind: record. Status: current.
+
 ## What we learned
 
 The bugs that are left are the ones that resist. Outside tests attacked each fix within half an hour, and we undid a fix whenever what it broke was as bad as what it mended. Each design is in the history, and its bug's page has the hash.

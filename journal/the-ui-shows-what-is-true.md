@@ -1,5 +1,7 @@
 # How does the UI keep from showing what is not so?
 
+Date: 2027-01-08. Status: current.
+
 Someone used the UI of 8159ec6b in Chromium as a newcomer would. Most of the wrong pages that they found had one of five causes.
 
 | Cause | How it showed | The mend | What lost, by argument |

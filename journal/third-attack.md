@@ -1,5 +1,7 @@
 # Attacking the new surface
 
+Date: 2027-01-01. Kind: record. Status: current.
+
 After [the second attack](second-attack.md) came the cache of results, pairs, the pager, exemplars, dashboards and remote read. Someone who had written none of them read each for wrong answers, and then flooded it.
 
 ## Wrong answers

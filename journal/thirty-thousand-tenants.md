@@ -1,5 +1,7 @@
 # What 30,000 tenants cost, in health and without a zone
 
+Date: 2027-01-08. Status: current.
+
 Area: Tenants, strangers and overload
 
 **Problem.** With 30,000 tenants and 400,000 rules, [a lost zone](admission.md) took dashboard p99 to 577 ms or more, and to seconds on nodes of one core. The target is 200 ms at 55% busy.

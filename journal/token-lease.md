@@ -1,5 +1,7 @@
 # A bound on revocation that does not stop partitions
 
+Date: 2027-01-09. Status: current.
+
 **Problem.** A node that was cut off from the catalog [took a revoked token without end](bugs/a50-a-cut-off-node-takes-a-revoked-token.md). To such a node, a catalog that is down looks the same as one that works on the other side of a split. But a partition with a live majority must go on serving in the first case.
 
 ## The options

@@ -1,5 +1,7 @@
 # A transport of our own
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Votes, probes, points, large answers and files all travel between the same nodes. A probe that waits behind a 100 MB answer is a slow dashboard, and a vote that does is an election.
 
 gRPC was the obvious library. It was not measured; it was passed over because of what would still have been left to write: a connection for each kind of traffic (HTTP/2 streams share one TCP window), a one-way send that never blocks and has a

@@ -1,5 +1,7 @@
 # Requests that a starved node has not read
 
+Date: 2027-01-01. Status: current, but the immediate silence of a node that cannot catch up [has been replaced](admission.md), and so has [the poll of every connection](resting-connections.md).
+
 **Problem.** A heartbeat says that every request before its time is stored or held. A request was held from the moment that its handler ran. On a node that is short of processor time, that can be many
 seconds after it reached the machine, and the heartbeat does not wait its turn: Go runs a timer's goroutine next, and puts those that the network wakes at the back of the queue. One fault test had hinted at this, but its
 record could not say whether the requests had waited in the client.

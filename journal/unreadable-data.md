@@ -1,5 +1,7 @@
 # What if a node cannot read its data?
 
+Date: 2027-01-01. Status: current.
+
 We filled three nodes of d8d1299 (`agents --scale 0.01 --fill 4h`, then 30 seconds of live points), stopped them, and started b60e70b on the same folders.
 `sum(count_over_time(up[1d]))` for the largest tenant fell from 246,675 to 237,468, and the answer was marked complete. The logs said only that 304 checkpoints
 were damaged, and that the nodes would replay the whole log instead.

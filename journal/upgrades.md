@@ -1,5 +1,7 @@
 # How does a cluster move to a new release?
 
+Date: 2027-01-01. Status: current.
+
 A rolling upgrade across a change of format gave 503 at every node for 40 s. Nodes of two releases refused each other's hello, and a new node [refused the old one's disk](unreadable-data.md).
 That was safe, but the only way up was an empty cluster.
 

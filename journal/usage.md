@@ -1,5 +1,7 @@
 # Where to keep usage that one can bill from
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** An operator of 30,000 tenants has to bill them. A node's own counters are not by tenant, and start from zero when it restarts. `GET /admin/tenants` gave only what a tenant holds now, in one answer of 16.5 MB.
 
 We weighed four places by arithmetic, for Harborlight's twelve nodes, and built only the last.

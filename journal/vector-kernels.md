@@ -1,5 +1,7 @@
 # Rates in vector instructions
 
+Date: 2027-01-08. Status: current.
+
 ## The problem
 
 An hour's sum of rates took 7.7 µs of processor time for each evenly stamped series, and 14.5 for one of cAdvisor's. The aim was 3 and 6.

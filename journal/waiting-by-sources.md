@@ -1,5 +1,7 @@
 # Waiting by sources
 
+Date: 2027-01-08. Status: current, but the bound of 64 sources [has been replaced](finishing-the-wait-by-sources.md). [Sites](finding-sites.md) are now followed too.
+
 Area: Late data
 
 ## The problem

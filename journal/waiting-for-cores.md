@@ -1,5 +1,7 @@
 # What a panel waits for
 
+Date: 2027-01-01. Status: current, but the loop in AVX2 [has been replaced](vector-kernels.md).
+
 **Problem.** With ingest on two thirds of the cores, [100,000 series took up to 0.9 s](dashboards-under-load.md#where-it-ended). Panels of 1,000 to 10,000 series set the stand-in's p99, and were slow for their size.
 
 ## How it was measured

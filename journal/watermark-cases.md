@@ -1,5 +1,7 @@
 # Which of the watermark's cases are needed?
 
+Date: 2027-01-01. Status: current, but the cases of losses and rolls have been replaced by [waiting by sources](waiting-by-sources.md).
+
 **Problem.** The code that decides how long to wait for late data was the hardest in the product. A trouble had 17 fields, its cases had been added one failing test at a time, and nobody could say which still mattered.
 We hoped to write them as a table, and to remove those that the simulation would not miss.
 

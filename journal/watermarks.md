@@ -1,5 +1,7 @@
 # Watermarks outside the model
 
+Date: 2027-01-01. Status: current, but the freeze and the roll call have been replaced by [waiting by sources](waiting-by-sources.md).
+
 **Problem.** [A model](late-data.md) showed that heartbeats are not enough, and that a watermark must also be kept behind holds, a freeze and a roll call. Read that page first.
 This one is about what it took to make those rules work with real leaders, clocks, restarts and senders. [The page for people on call](../docs/on-call.md) has the rules as they now stand,
 after [watermarks for series](series-watermarks.md) replaced some of those below.

@@ -1,5 +1,7 @@
 # A UI that shows how far to trust it
 
+Date: 2027-01-01. Status: current.
+
 **Problem.** Tidemark knows two things that other databases do not say: up to when the data is all there, and whether an answer is whole. A graph that hides them
 shows an outage of the database as an outage of the service. With one partition stalled under `make run`, the request rates fell by more than half within a minute, only because
 senders were waiting to retry. All of that fall lies to the right of the watermark ([picture](../docs/images/explore.png)).

@@ -1,5 +1,7 @@
 # Whose word says that an object is gone, and which bucket is meant?
 
+Date: 2027-01-08. Status: current.
+
 ## A loss, or an outage
 
 A block that is missing is lost: a rule that needs it stops waiting, and an operator may give it up. A block that is out of reach is waited for.

@@ -1,5 +1,7 @@
 # What each tenant costs
 
+Date: 2027-01-10. Status: current.
+
 **The problem.** In a trial, three queries that read two million points counted as 3, and fifty queries of `1` as 50. Rules counted as nothing, active series had no history, and a billing scraper needed a token that could delete every tenant.
 
 ## Where the hours are kept

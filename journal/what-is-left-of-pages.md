@@ -1,5 +1,7 @@
 # Which known limits of pages are faults?
 
+Date: 2027-01-08. Status: current.
+
 **Problem.** The section Pages of [the known limits](../docs/known-limits.md#pages) mixed delays with false and lost pages, and only the latter break a promise. Each row was judged by what the person on call gets.
 Those on sources, probes, throttling and queues belong to the watermark, and are not here.
 

@@ -1,6 +1,6 @@
 # What the fixes of version 11 cost
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Kind: record. Status: current.
 
 **Problem.** The fixes of 0.4 cost 21% more cores, and nobody saw it until the release was out. `make check-cost` is there so that this cannot happen again unseen.
 

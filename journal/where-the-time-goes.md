@@ -1,6 +1,6 @@
 # Where does the time go when all of Harborlight runs on 24 machines?
 
-Date: 2027-01-10. Status: current for its method. [A second run](where-the-time-goes-again.md) has newer figures.
+Date: 2027-01-10. Kind: record. Status: current, but its figures have been replaced by [a second run](where-the-time-goes-again.md).
 
 **The question, written before the machines were borrowed.** Release 0.4 collapsed under all of Harborlight with no fault, and [its loops have been bounded since](overloads-that-end.md).
 Does the load now hold on 24 machines of 8 cores: in health, with one machine killed, and with a zone dark? And what do requests wait for there?

@@ -1,5 +1,7 @@
 # Who votes on the date
 
+Date: 2027-01-09. Status: current, but the intakes' following of senders that trail a leap [has been replaced](each-source-confirms-a-leap.md).
+
 **Problem.** The cluster's time was that of most voices that a node heard, and senders were asked only before it went back.
 So idle nodes outvoted the one that had senders ([T601](bugs/t601-idle-nodes-believe-a-wrong-step.md)), two intakes outvoted three storage nodes
 ([T602](bugs/t602-two-intakes-outvote-the-cluster.md)), and one sender outvoted all others ([A2](bugs/a2-current-points-get-400-while-most-nodes.md)).

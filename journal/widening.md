@@ -1,5 +1,7 @@
 # Widening a tenant without moving data
 
+Date: 2027-01-01. Status: current, but the first width and the time to widen [have been replaced](narrow-tenants.md), and so has [the roll call](waiting-by-sources.md).
+
 **Problem.** A tenant outgrows its 8 partitions. Hashing over more of them sends a series somewhere new, so a retry of a stored point could land in a
 second partition and be counted twice.
 

@@ -1,5 +1,7 @@
 # Less work for each write
 
+Date: 2027-01-01. Status: current, but the rule for resharding [has been replaced](narrow-tenants.md). Two ideas that lost here were built later: [serial numbers in the log](cheaper-ingest.md), and [HTTP/2 for gRPC](a-server-for-grpc.md).
+
 **Problem.** A sixth of Harborlight (25 million series, 1.5 million points a second in 25,000 requests) took 15 of 16 cores, and the aim was 11. The profile had no peak. But in the stand-in's profile
 applying, the leaders' checks, Raft and forwarding together were a third of a node, and nearly all of that is paid for each *batch*, which is one request's points for one partition. A request has 60 points. In a tenant on 8 partitions that made
 8 batches, and on 512 it made 57, each with its own header, lock, lookups, ack and cache misses on three replicas.

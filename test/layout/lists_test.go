@@ -134,7 +134,7 @@ func TestTheGeneratedListsAreCurrent(t *testing.T) {
 		"docs/known-issues.md":            listKnownIssues(openBugs(t)),
 		"journal/bugs/README.md":          listByArea(readBugs(t), bugItem),
 		"journal/changed-tests/README.md": listPages(pagesIn(t, "journal/changed-tests")),
-		"journal/index.md":                listPages(pagesIn(t, "journal")),
+		"journal/index.md":                listJournal(t),
 	} {
 		introduction, present, found := strings.Cut(read(t, filepath.Join(root, file)), marker)
 		require.True(t, found, "%s has lost the line %s", file, marker)
