@@ -101,7 +101,7 @@ As in 8159ec6b, nothing is deleted from the bucket after a move until the marker
 
 With these fixes the stricter oracle held in 2,000 of 2,000 histories.
 
-**The oracle still leaves out two histories,** which [the manual](../docs/backup.md#points-that-are-set-aside) names:
+**The oracle still leaves out two histories,** which [the manual](../docs/backup.md#samples-that-are-set-aside) names:
 
 - A majority goes on from old disks that have all the head's cuts, and an operator later recovers a newer disk. The two logs part within one period and one life, so the head looks like that disk's own future, and its unsealed points go. The cluster had lost those already, when most of its disks went back at once.
 - A store gives the same wrong bytes for the head at every read, and right ones for all else. No reader can tell that from a damaged head, which the oracle has. It does not have that together with a log that has gone back, since both records of the later blocks are then lost.

@@ -15,7 +15,7 @@ A gap held its readers for an hour at most, and the hole is never filled. An off
 The bug was first left open, because to suspend a reader for its whole range would blind an alert over 30 days for a month. But a page may be late and must not be false, so the hole must not be judged. What remained was to hold back as little as possible.
 
 The first hour is as it was. After it, a rule whose range or offset still covers the gap shows an error with the gap's start. A recording rule goes on, and passes the gap to its readers.
-For an alerting rule, `ruler/rules/bounds.go` derives two expressions: one gives only series that are in the true result, and the other all that could be. An alert starts only by the first, and ends only by the second. [The rules' page](../../docs/rules.md#owed-windows) has what they can tell.
+For an alerting rule, `ruler/rules/bounds.go` derives two expressions: one gives only series that are in the true result, and the other all that could be. An alert starts only by the first, and ends only by the second. [The rules' page](../../docs/rules.md#deferred-evaluations) has what they can tell.
 A pending alert that is in doubt begins again. No early pass judges such a window.
 
 Recording rules that read each other would pass a gap round for ever. So where a recorder reads a later rule of its group, or a group that reads its own, the gap is passed on only for an hour plus the longest range in the reader's group.

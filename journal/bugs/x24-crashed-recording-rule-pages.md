@@ -12,7 +12,7 @@ A rule that is set aside records nothing, and nothing told its readers that the 
 
 ## The fix
 
-Such windows are a gap of the rule, as those that it cannot record for a [lost block](../../docs/rules.md#owed-windows) are. The alerts that can see the gap neither fire nor resolve, and the tenant has `TidemarkRuleSetAside`.
+Such windows are a gap of the rule, as those that it cannot record for a [lost block](../../docs/rules.md#deferred-evaluations) are. The alerts that can see the gap neither fire nor resolve, and the tenant has `TidemarkRuleSetAside`.
 
 A rule that fails by its own expression still leaves a plain hole, as in Prometheus.
 

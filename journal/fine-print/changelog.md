@@ -53,12 +53,12 @@ The UI:
 
 - Alerts [wait by sources](../../docs/watermark.md). A cut uplink or an expired token sets off no false page, and behind a load balancer a lost node no longer holds aggregates for as long as it is away.
 - **If all hosts of a source die, their own alerts page only after `patience_seconds`,** two hours by default, with the annotation `tidemark_given_up`. Meanwhile `TidemarkSourceSilent` names them, and has their labels. `tidemark release SOURCE` ends that wait, and `tidemark node dead` that for a lost zone.
-- An alert that may fire for lack of points which an OpenTelemetry SDK dropped in an outage, or which `recover` lost, [is held and reported](../../docs/on-call.md#when-points-are-missing-for-good) with its labels (L374, W550, W551).
+- An alert that may fire for lack of points which an OpenTelemetry SDK dropped in an outage, or which `recover` lost, [is held and reported](../../docs/on-call.md#when-samples-are-missing-for-good) with its labels (L374, W550, W551).
 - An intake that is slow to read its requests goes on serving for 15 seconds, where it refused every write after 6.
 - An earlier spell that late points reveal, after its alert has paged, is listed in `TidemarkEarlierBreach`.
 - A rule no longer misses a burst as a late half of a pair catches up (Q515).
 - An outside Alertmanager's `Retry-After` is honoured, for a minute at most.
-- A recording rule [owes the window](../../docs/rules.md#owed-windows) that it cannot finish, which only delays its readers' pages, and no other rule's (D15, W22, W30, W43, W54, W92, W93, W113, W120, W121, W122). `tidemark rules skip` and `rules apply --skip-owed` give such windows up. Holes from before still suspend their readers.
+- A recording rule [owes the window](../../docs/rules.md#deferred-evaluations) that it cannot finish, which only delays its readers' pages, and no other rule's (D15, W22, W30, W43, W54, W92, W93, W113, W120, W121, W122). `tidemark rules skip` and `rules apply --skip-owed` give such windows up. Holes from before still suspend their readers.
 - Recorded series may take a tenant to twice `max_series`, and a full tenant still gets its `ALERTS`.
 - `TidemarkSeriesRejected` fires while a tenant's new series are rejected, and the answers and rules that they could have changed have a warning.
 - `recover` keeps every point that was sealed into the bucket, and brings back none that was deleted (D59, D70, D72, L70). Alerts that are over by then are [listed in `TidemarkRecovered`](../../docs/backup.md#what-pages-after-a-recovery), and not sent singly (W91, L56).
@@ -233,7 +233,7 @@ Before you change `--bucket`, bring back or remove every node that is down. The 
 - A total or a join no longer misses a breach while a few series of an earlier rule of its group are [left out](../../docs/rules.md#series). Nor does it page for such series because their recording rule then fails. From cluster version 7 no other alert does either, for which a gap has a new field. The same holds if the rule is moved and its successor fails or begins late. Such readers are suspended for up to five minutes more.
 - From cluster version 8 a recording rule keeps when it has had results, which is a new format of the rule state and a new request between nodes. The readers of a rule that moves in a gap then wait for its successor's first result, even if another rule records the same metric (W81), and no longer than that, even if the result is empty (W85). That holds for a successor that is slow, or has since been edited or deleted (W96, W97, W111, W112, W114), and for a window or a leader whose catalog is behind (W98, W99).
 - From cluster version 8 a rule group keeps its last eight intervals, which is a new format of the rule state. An alert that looks back at a moved rule's gap then knows when an edited successor had its windows (most of W113). It also waits until the window that mended a gap, though the recorder has since been made faster (part of W122).
-- An alert whose range or offset reaches [a hole of over an hour ago](../../docs/rules.md#owed-windows) fires and resolves only if the hole cannot be the reason, and shows an error meanwhile. Its page can be late by its whole range.
+- An alert whose range or offset reaches [a hole of over an hour ago](../../docs/rules.md#deferred-evaluations) fires and resolves only if the hole cannot be the reason, and shows an error meanwhile. Its page can be late by its whole range.
 - From cluster version 6 a recording rule remembers its earlier holes too, and the interval that each was made with, so no alert pages for one after a second hole or a longer interval. A hole is passed on between groups that read each other for as long as a range covers it. A gap in the rule state has four new fields.
 - From cluster version 7 the hole of a recording rule that has left its group is not forgotten when its tenant has over 600 such holes, nor by a node whose copy of the catalog is behind, nor by a revived catalog. The catalog merges those for which it has no room, and the rule state keeps them too. Both are new formats, as is the list of partitions for whose holes rules wait after a revival. If the revived catalog fails again before those have had a leader, from cluster version 8 the rules ask those leaders themselves, by a new request between nodes, and go on (W90). They also wait for the partitions of a resharding that the revived catalog lacks, and from version 8 it gets back the holes of metrics whose names have over 512 bytes.
 - A late page is no longer cut short because one question for an Alertmanager's routes failed. The question is repeated for a minute, so a resolution can be that much later. From cluster version 7, it goes through the same node as the alerts, with the new call `notify.status`.

@@ -4,11 +4,11 @@ The constants and rare cases behind [the manual's page](../../docs/known-limits.
 
 ## Pages
 
-- Alerts whose own series have arrived page on time during a fault, but [others can be late](../measuring-page-delay.md). `absent` and wide aggregates wait up to two minutes after a node fails, and about five while a node keeps crashing. Those that a silent source or a lost zone could change [wait longer](../../docs/watermark.md#how-long-a-doubt-lasts). With dozens of senders stuck at once, or one that can't be told from a dead host, they wait as long as those do. While one sender is stuck or behind, or its only node is away, its tenant's wide aggregates and absences [wait until that is mended](../../docs/on-call.md#how-the-waiting-works). If a cluster of one node grows, and a node is removed within minutes, series that ended meanwhile can hold their tenant for 12 minutes.
+- Alerts whose own series have arrived page on time during a fault, but [others can be late](../measuring-page-delay.md). `absent` and wide aggregates wait up to two minutes after a node fails, and about five while a node keeps crashing. Those that a silent source or a lost zone could change [wait longer](../../docs/watermark.md#how-long-silent-senders-are-awaited). With dozens of senders stuck at once, or one that can't be told from a dead host, they wait as long as those do. While one sender is stuck or behind, or its only node is away, its tenant's wide aggregates and absences [wait until that is mended](../../docs/on-call.md#how-the-waiting-works). If a cluster of one node grows, and a node is removed within minutes, series that ended meanwhile can hold their tenant for 12 minutes.
 - While a tenant is [throttled](../../docs/sharing.md#when-the-processors-are-short) and any of its writes is late, its watermark stands still, even if only a slow clock makes them late. Its `absent` alerts and wide aggregates wait until the throttling ends.
 - Once other tenants have filled a node's memory for pagers, a newcomer's has [an eighth of an equal share](../fourth-attack.md#two-that-we-left), and fires `TidemarkPagerFull` beyond it. The processor time of sending notifications is bounded only by the 64 that a tenant may have under way.
 - One of Tidemark's own alerts that is raised while no log works is only in memory. It resolves if no node can repeat it for an hour, and then pages again. It also fires for that hour if it ends while all its partition's replicas restart. For `TidemarkAlertsDelayed` from a node that reaches no majority, the hour is 10 minutes. That alert [can page twice](../../docs/pager.md#when-a-node-fails) while the pager's partition has no majority. While one of a tenant's Alertmanagers is down, a former leader that is cut off can resolve one of these alerts early there.
-- A window that a recording rule [owes](../../docs/rules.md#owed-windows) and can never finish holds its readers until someone corrects its expression or skips it. A rule that catches up can see newer values than it would have on time, if groups read each other or it reads its own group with a negative `offset`. Holes that were left at cluster version 8 can still page falsely or lose a page, until their readers' ranges have passed them.
+- A window that a recording rule [owes](../../docs/rules.md#deferred-evaluations) and can never finish holds its readers until someone corrects its expression or skips it. A rule that catches up can see newer values than it would have on time, if groups read each other or it reads its own group with a negative `offset`. Holes that were left at cluster version 8 can still page falsely or lose a page, until their readers' ranges have passed them.
 - Points that `recover` has lost can end an alert, which then pages again, or restart its `for`. An alert that fired at a `--reset` gets no resolution if its points are all lost, or its replay ends over a day before the recovery. It fires until it lapses.
 
 ## Size and load

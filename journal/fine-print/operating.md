@@ -40,7 +40,7 @@ A proxy before an Alertmanager should also let the nodes read `/api/v2/status`.
 
 ## Losing the catalog
 
-Nodes that have lost power look like nodes on the other side of a network split, to which senders might still be writing. So the series that fell silent with several nodes [are awaited](../../docs/watermark.md#how-long-a-doubt-lasts) until those are back, or you run `tidemark node dead`.
+Nodes that have lost power look like nodes on the other side of a network split, to which senders might still be writing. So the series that fell silent with several nodes [are awaited](../../docs/watermark.md#how-long-silent-senders-are-awaited) until those are back, or you run `tidemark node dead`.
 
 The catalog resumes by itself when enough of its nodes are back. A change that got 503 may still take effect then. If the majority is lost in the very
 moment that a tenant is resharded, that tenant's writes get 503 until it is back.

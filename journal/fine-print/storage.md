@@ -38,7 +38,7 @@ A cluster that is started from copies of another's data folders has the same ID 
   A node deletes nothing in its first 40 seconds, which is time enough to notice. All nodes then log "nothing is deleted from the bucket" and raise [`TidemarkBucketNotCleaned`](../../docs/runbook.md#tidemarkbucketnotcleaned).
 - **Of two that run at once, the one that has moved, or else the later, also seals nothing.** A node that has moved and meets no other seals after 40 seconds, unless its disk is old or it has been recovered. If it was a copy after all, the original marks its answers when it returns, and sets the copy's points aside.
 - **If you have only moved a node, or the other copy will never run again,** delete the object `CLUSTER/shared`. Until then, deleted and expired points stay in the bucket. Give nodes a name as `--advertise` if their IP addresses change.
-- **If the original has sealed more since the copy was made,** the copy [marks its answers](../../docs/backup.md#what-a-recovery-marks). Once it may seal, it [sets the later points aside](../../docs/backup.md#points-that-are-set-aside). It also keeps the dashboards there that are newer than its own. The same goes for a cluster that is put back on old disks.
+- **If the original has sealed more since the copy was made,** the copy [marks its answers](../../docs/backup.md#what-a-recovery-marks). Once it may seal, it [sets the later points aside](../../docs/backup.md#samples-that-are-set-aside). It also keeps the dashboards there that are newer than its own. The same goes for a cluster that is put back on old disks.
 - **A [recovery](../../docs/backup.md#when-a-majority-is-gone-for-good) may list the other's deletions,** and repeats only those that you choose. The notes of deletions stay for as long as `CLUSTER/shared` does, so the list may also have old ones.
 - **One case cannot be noticed:** a copy with the very same addresses and paths, as on a separate network, while the original is stopped. That is what a restart looks like, so the copy becomes the real one.
 
@@ -92,7 +92,7 @@ If a partition's only replica finds a damaged page among the points that it is a
 
 ## Giving up a lost block
 
-A block of which no good copy is left costs the reads that need it: their answers are marked incomplete, and [their rules wait](../../docs/rules.md#owed-windows). Deletions that reach into it are not purged, and replaced blocks that are older than it stay in the bucket.
+A block of which no good copy is left costs the reads that need it: their answers are marked incomplete, and [their rules wait](../../docs/rules.md#deferred-evaluations). Deletions that reach into it are not purged, and replaced blocks that are older than it stay in the bucket.
 Backups leave it out, name it and exit with 3. If it is on the disk of a partition's only replica, that partition cannot be given more replicas. This lasts until the block expires, its tenants are deleted, or you give it up.
 
 The leader refuses if it, another replica or the bucket has a good copy. A replica that never saw the block may have its points in its own files, and first builds them into new blocks. So the answer is 503 while a replica is down, until it is back or has been removed.

@@ -10,7 +10,7 @@ The constants and rare cases behind [the manual's page](../../docs/words.md), wh
 | Lagging series | One whose own watermark is behind, because it may lack a point that a trouble explains. |
 | Stranger | A series that has never been seen, and may be waiting in a sender that is stuck, behind or without its node. |
 | Window | One evaluation of a rule group, named by its time. Three packages use the field's other meanings: the range of a PromQL function in `query`, the time that a block covers in `shard/block`, and a bound on work under way, as in TCP, in `scheduler`. |
-| Lane | The rules of a group that are at the same window. A rule that [owes a window](../../docs/rules.md#owed-windows) stays behind in one with its readers. |
+| Lane | The rules of a group that are at the same window. A rule that [owes a window](../../docs/rules.md#deferred-evaluations) stays behind in one with its readers. |
 | Epoch | A stretch of an intake's life in which it can account for every sender. A pager's `Epoch` is really its generation. |
 | Generation | A number that tells a tenant, or a replica's folder of snapshots, from an earlier one of the same name. |
 | Incarnation | A series from its first point until it is forgotten. |
