@@ -32,7 +32,7 @@ The cluster:
 
 - Nodes that lose their disks never found a second cluster, and a new cluster is never swallowed by an old one (L12, L20, L45, L97, K8). `tidemark init` refuses nodes that a running cluster calls as its members, unless it gets `--beside`.
 - A disk from before its cluster grew moves to `kept/`, and the node rejoins.
-- Retention counts the time that the cluster has run, so [within limits](../../docs/guarantees.md#limits-of-a-wrong-date) a wrong date hides no point (K19), and points from the future [get 503](../../docs/limits.md#points-from-the-future) with `clock_ahead` while no sender confirms the date (K10). After a long stop, points expire later, and an expired token gets 503 before its 401.
+- Retention counts the time that the cluster has run, so [within limits](../../docs/guarantees.md#limits-of-a-wrong-date) a wrong date hides no point (K19), and points from the future [get 503](../../docs/limits.md#samples-from-the-future) with `clock_ahead` while no sender confirms the date (K10). After a long stop, points expire later, and an expired token gets 503 before its 401.
 - A proxy's 404, a broken connection or an unmounted folder no longer passes for a lost block.
 - A node that is not ready closes each connection after its answer, so that a TCP load balancer moves its senders.
 - A flood of TLS handshakes no longer buries those from other addresses (X34).

@@ -38,7 +38,7 @@ Keep the nodes' clocks within a few seconds of each other. Tidemark protects its
 - **If a node starts more than 5 s away from the others,** it is not ready, and answers writes with 503 until its clock is set right. Its pagers, tokens, retention and queries go by the cluster's time. A node with only the query role stays ready, and asks the others for the time.
 - **If two clocks disagree and no third is up,** the one that carries on the cluster's time wins, and one that is behind the logs loses. Failing that, both nodes serve, all goes by the earlier time, and no point is rejected for its timestamp.
 - **A single node that starts with its clock ahead** has only its senders to tell it so, as has a whole cluster. While most of a tenant's senders trail the leap, its watermark follows them. After a retry horizon without their requests, rules find no data, and page. [Retention](../../docs/storage.md#retention) counts running time, so its points stay, and a token that has expired only by the date gets 503.
-- **A clock that is slow** makes good points seem to be from the future. They [get 503](../../docs/limits.md#points-from-the-future) for up to an hour, unless other senders share that clock. So they do for an hour after the nodes were set back by over 10 minutes.
+- **A clock that is slow** makes good points seem to be from the future. They [get 503](../../docs/limits.md#samples-from-the-future) for up to an hour, unless other senders share that clock. So they do for an hour after the nodes were set back by over 10 minutes.
 - **A node or cluster that starts over a minute behind its own logs** leaves the watermarks where they are. Its pagers wait. Points that seem to be from the future, lines without a timestamp and tokens that had expired get 503, as do requests for a new token, and changes of rules. The answer to a query that names no time is marked incomplete. The log says `the time is in doubt`.
 
 An earlier time is taken for a correction once senders' timestamps agree with it, or after 10 minutes if there are no senders. One that only takes back the last leap is believed at once. Then watermarks return to the present and wait for one retry horizon. Alerts that began in the future are resolved, and every group carries on from the present.
