@@ -1,6 +1,120 @@
 # Fine print: the changelog
 
-Every change of 0.1.0 and 0.2.0, and the bug fixes of 0.3.0. [The changelog](../../CHANGELOG.md) has what most users notice.
+Every change of 0.1.0 and 0.2.0, the bug fixes of 0.3.0, and the longer lists of 0.5.0. [The changelog](../../CHANGELOG.md) has what most users notice.
+
+## 0.5.0-dev
+
+### Changed in 0.5.0
+
+- [Get started](../../docs/hosts.md) and `tidemark starter` set up an agent, a dashboard and `HostDown`. The Hosts page and `tidemark hosts` list and retire hosts. A receiver has a form and a test.
+- [`tidemark apply DIR` and `diff DIR`](../../docs/as-code.md) cover rules, dashboards, the pager and settings. `tidemark rules test` runs promtool's tests.
+- A series takes a quarter less memory, because those of one target share what they have in common.
+- Once finalized, `tidemark follow` makes a cluster [a standby of another](../../docs/regions.md), and `tidemark promote` has it take over.
+- [Usage is kept by the hour](../../docs/usage.md#by-the-hour), with points read and processor seconds, rules included. `tidemark tenant usage --top 10` and the Tenants page rank by it, and the new scope `usage` may read it.
+- The Alerts page folds the quiet rules and links runbooks. A team sees no tab that it cannot open, and imported tables keep their columns' names.
+- The [Helm chart](../../docs/kubernetes.md) has a ServiceMonitor, and steps for growing the disks.
+- [`series_budgets`](../../docs/teams.md#series-budgets) caps the series of each job, or of any label's value, with a dry run, `tidemark budgets` and a notice at 80%.
+- Once finalized, a new tenant [starts on one partition](../../docs/operating.md#resharding-a-tenant), not 8, and widens as it grows. `max_alert_state_bytes` is for each partition, so raise it for a new tenant with very many alerts. `tidemark tenant set _default partitions=8` keeps the old width.
+- A node keeps in memory only the rules of the tenants whose groups it may evaluate. Once finalized, new and edited groups are stored compressed, so [more fit](../../docs/rules.md#limits).
+- [Rules with long windows or an `and`](../../docs/rules.md#what-keeps-a-rule-cheap), such as burn rates, read far fewer points. Nodes use up to a 32nd of `--memory` for that.
+- Once finalized, a small panel takes one round trip between nodes, and not two.
+- Once finalized, [a large panel is refreshed cheaply](../../docs/querying.md#refreshed-panels) through any node, and not only through one that has answered it before. Nodes use up to a 64th of `--memory` for that.
+- A selector such as `pod=~"checkout-.*"` no longer looks at every value of a label that has many.
+- `histogram_count`, `histogram_sum`, `histogram_avg`, `histogram_fraction` and the deviations of a sum of native histograms take less time. Once finalized, so does a quantile of each series, which also needs far less memory.
+- Variables and narrow panels that recur are much quicker in a tenant with many series that have ended.
+- The operator gets one [`TidemarkManyTenantsDelayed`](../../docs/on-call.md#tidemarkalertsdelayed) when many tenants wait for one cause. Route it, since it has no `tenant`.
+- `tidemark-lab bench` runs [on many machines](../../docs/benchmarks.md#on-many-machines) by one timetable, and `bench merge` makes one report of where the time went.
+- A gap that cluster version 8 left in a recorded metric no longer suspends the rules that read it. It holds the pages that it may cause, for two hours at most, as lost points do.
+- After nodes are lost, an alerting rule without a result is read once and on time, and needs no early pass. `tidemark_rule_reads_ahead_total` counts those.
+- While a slow intake holds all tenants, alerts whose own series are whole still page. Dashboards' checks for late series have a budget on each node.
+- A single node whose flags name other nodes or a `--cluster-id` waits for a member, or for `tidemark init --grow`, unless it has last run alone on that machine (L380).
+- The Helm chart has the value [`zones`](../../docs/kubernetes.md#zones). `tidemark status` warns if nodes name no zone or have no `--alertmanager`, and exits with 3 if the bucket has never worked.
+- The Helm chart has no job that founds the cluster, since a tool could run that again. Run the `tidemark init` that the installation prints. `init` refuses a `--bucket` that has a cluster or cannot be listed, unless you add `--beside` (D562).
+- Early passes and the checks for `TidemarkAlertsDelayed` have [a fixed part of each node](../../docs/sharing.md#early-passes-and-notices). While thousands of tenants are held, their early pages and notices can come later.
+- A crowded node takes less processor time for each small write. `tidemark_intake_lane_requests_total` counts those that take the cheapest path.
+- Small writes over gRPC take less processor time.
+- An agent's connection takes a ninth of the memory between its writes, or a third with TLS, so a node [keeps more of them open](../../docs/sharing.md#connections).
+- `tidemark_processor_seconds_total` says [what a node spends its processors on](../../docs/sharing.md#what-the-processors-are-spent-on).
+- New tenants spell Datadog's names and tags as Datadog does, so `Env:Prod` is `env="prod"`. An older tenant asks for that with `datadog_normalize_names=true`.
+- A [recovery](../../docs/backup.md#an-open-recovery) stays open until you set `loss_accepted_until`. Meanwhile recording rules and the alerts on their series wait, and deletions of series get 409. The setting is refused for a future time, and while points that are set aside have not been restored, unless you add `--discard`. Those points then leave the bucket.
+- A restore no longer deletes or replaces any record, and `/api/v1/rules` no longer has `provisional_from`.
+- Answers are marked until you set `loss_accepted_until` after `restore --from-bucket` into another cluster, and after a lost block is given up.
+- A node whose machine is slow [is given less to do](../../docs/sharing.md#a-slow-machine), and `tidemark status` names it. Have HAProxy follow the new `/-/weight`, as `deploy/haproxy.cfg` does.
+- In a lasting overload, a write that would wait over 2 s is refused at once, and not after 4 s.
+- A write with an unknown token of the issued form gets 503, and not 401, from a cluster that has no confirmed token with the `write` scope.
+- `tidemark init --from BACKUP` founds a cluster that takes no point before its tenants have their settings (T231).
+- A restored tenant's rules [wait for its senders](../../docs/backup.md#the-wait-for-the-senders), so healthy hosts do not page. `tidemark release` ends the wait.
+- Backups and the bucket hold tokens' hashes, and a restore [brings the tokens back](../../docs/backup.md#tokens). They may write at once, and do the rest after `tidemark token confirm`. The cluster's upgrade must be finalized.
+- `PUT /api/v1/dashboards/{id}` answers 400 to a dashboard exported from Grafana, which was shown without panels. Convert it with **Import** in the UI. Those that are saved already now show their panels.
+- A rule group can declare the [`external_labels`](../../docs/moving-from-prometheus.md#3-load-the-rules) of the Prometheus that it comes from, and then gives the same series and alerts.
+- `tidemark rules` warns of vmalert's `%{NAME}` and `alertgroup`.
+- `deploy/haproxy.cfg` ends the requests under way to a node that it drops, so that their senders try again at once.
+- After a recovery, repeat the deletions that a backup has undone with `tidemark delete --after-restores`, before you accept the loss.
+
+### Fixed in 0.5.0
+
+- Alerts wait for the retries of gRPC requests that a busy node had not yet read when their connection was reset (W1000).
+- Instant queries and rules now see a slow series that only one server of an HA pair sends with a target's labels, and a refreshed panel of it agrees with a new one (W500).
+- A tenant's only host no longer pages for being the first to miss a write when most tenants are cut off (W150).
+- Sums no longer count a series twice as a Datadog Agent's `expected_tags_duration` begins or ends (V301, V953), or as a label changes in a pair's large or stamped metric (T730). Where that cannot be ruled out, the answer has the warning `overlap:`.
+- A Telegram message that is too long is cut, where it was replaced by an apology that named no alert. `tidemark pager` says when any service's message was cut.
+- An alert that arrives while its receiver hangs still pages if it is then muted (T1492).
+- A late alert no longer fires a second time at an Alertmanager if the log fails just as it is resolved (V1000).
+- A late page that an outside Alertmanager mutes on only some routes is [sent again](../../docs/rules.md#alertmanager) after that mute, with the label `tidemark_resent` (T712).
+- A pager judges punctual alerts by the [silences and time intervals of their data](../../docs/pager.md#late-alerts). A page can come `lateness_seconds` into a planned mute, and waits that long after any (T1302).
+- A small node on a machine of many cores builds no more blocks at once than its memory holds, and a restore sends fewer series in a request.
+- After a step of the clocks, a silence whose start lies within that step gets 503 until the cluster has followed. It began early or late (C9).
+- A tenant's pager resolves an alert whose page and points a recovery has lost (A36).
+- A rule whose alerts find no room in `max_alert_state_bytes` pages once under its own name, with [a summary](../../docs/rules.md#alerts) (A35).
+- `changes`, `resets`, `increase`, `deriv` and their like, of a recorded count or a subquery, no longer page for points that are only late (V951).
+- Confirmation covers ranges and offsets of recorded series, slow and irregular series, and a rule that is edited while it waits (U902, U513, U514, U512). A release ends it.
+- While a replica is down, a leader no longer hands its partitions to the other one because that is slow.
+- A flood no longer gets other tenants' writes refused, and small dashboards no longer queue for seconds on a node that is busy or slow.
+- Rates of delta histograms, such as Datadog's distributions, are computed by the nodes that store them, about 40 times as fast (T349).
+- A backlog whose oldest points come last, as from a restarted vmagent, no longer pages falsely or loses a page (V100).
+- A host that dies while the only node that it knows is away pages once that is back (V101).
+- An SDK's gap no longer pages after one node was paused or dark for under 45 s (T1322).
+- Hundreds of groups that record one metric and alert on it no longer take turns (T377).
+- A recorded metric no longer counts twice after a recovery that lost several edits of its group (U115).
+- Where a Datadog host's series are stored with its tags, two that differ only in such a tag are no longer mixed, and a change of tags counts no late or retried point twice (U400).
+- While a replica is down, the others keep their new blocks on disk as far as they have room, so a copy that is mounted in the bucket's place loses none (D27).
+- A copy that runs beside its original no longer replaces the catalog in their bucket (U111). `tidemark status` names the tenants whose recovery is open, and accepting a loss for `_default` exits with 3 if a tenant's own value keeps one open (U113).
+- After a node has paused for up to 6.5 s, pages about missing data come up to 3 s sooner.
+- `backup` and `restore` wait while the bucket throttles them, and a backup aborts the uploads that it gives up.
+- A pair answers as one half across a change of `scrape_interval` (T628), and for the old and new series of a changed label, on any node (U500, and part of T730). `avg_over_time` and its like read the target's `up` for a series that begins or ends, which makes them slower for such series.
+- A query reads only one half of a pair while that scrapes evenly, so it costs about what one sender's does. Such a half is now shown even if the other has a shorter interval.
+- `count_over_time` and `sum_over_time` of a pair are no longer a sample off across a takeover. A changed label is shown once also for targets that are slow, stamp their own samples or have no `instance`, and when it changes twice as a half fails (more of T730).
+- Once the upgrade is finalized, a rule no longer compares two halves of a pair while one of them is partly late (A12).
+- An answer is marked incomplete if a pair needs its target's `up` and no replica can read that (U515).
+- An export, or an import from another cluster, has each scrape of a pair once (T1456).
+- `==` and `!=` take two native histograms that differ only in empty buckets for equal.
+- After a restart with clocks that are ahead, each tenant's rules go by its own senders' time, and its queries that name no time are marked from the first on. The reason is `date_leapt`. This needs the upgrade to be finalized.
+- A step of the clocks no longer expires points up to 15 minutes early. Every stop of the cluster of over a minute now puts off expiry by its length.
+- Rules that are held for long soon after the date was set back no longer skip the windows of that hold.
+- Two streams that naming made one series no longer give a wrong rate in silence (A7, A10, T627, T732, Y640, U300).
+- Of the series that a rule drops, only as many lose their room as new ones need, so the rest go on when the rule is lifted (T1420).
+- Answers warn where equal deltas were taken for retries although no request is known to have failed (Y9, U301).
+- A value or a delta that got 400 is no longer read after a block is lost or merged (T605, T750).
+- Restored or imported series with no point in the last 20 minutes no longer count towards `max_series` or stay in memory, so they shut out no live sender, and a restore with much churn does not wait for half an hour at a time (T641, T402). The upgrade must be finalized.
+- Datadog's host tags are joined as a query reads, so they no longer merge, rename or double series (T104, T1184, T1323, T1421).
+- A matcher tries each value of a Datadog tag that has several (U401).
+- A path under `/datadog` that is not served says what to do (U402).
+- `restore --from-bucket` brings back no deleted point or record, and lacks no sealed point, after a recovery or a start from old disks (T1522 to T1525). A copy of a cluster cannot delete from its original's bucket (T1303, A53).
+- A recovery keeps its unsealed points though another side of a fork held the same elections (D560).
+- A recovered catalog takes the rejections that the bucket knows of (A11).
+- Answers are marked for a tenant that a recovered catalog has forgotten (U100), for what a bucket had not sealed (U101), and for a block that was given up (U103). `loss_accepted_until` cannot hide later losses (U102).
+- Rules record the time of a recovery only once it is restored (T233, T1348). A replay and a restored group end the series that they no longer give (T1520, T1521).
+- Writes that wait for one slow leader no longer shut out a node's other writes, and leaders no longer pile up on a few nodes.
+- A node's memory no longer grows without bound while most of a partition's disks are full.
+- A recording rule whose series an earlier rule of its group records with another value shows an error.
+- A deleted recording rule's series no longer lasts until a new, slow group of its metric begins. A rule that moves twice while it owes windows leaves no overlap or gap.
+- A slow leader no longer takes healthy nodes for lost.
+- Heartbeats no longer grow with the number of tenants in trouble, once the upgrade is finalized. A node that refuses most tenants holds the alerts of all, with the new reason `overload`.
+- `import` takes the points of a write-ahead log that lie behind a backfilled block, and notices a remote read that breaks off behind a proxy.
+- `import` passes over blocks that are marked for deletion or have no `meta.json`, and names them. It refuses a folder whose series would merge because their own label hides an external one, unless you give `--exported-labels`.
+- `import` also refuses to let `--label` merge two series of a write-ahead log or a remote read (U312).
+- A write that fails for an unknown cause gets 503, so that its sender keeps the points. It got 400.
+- A restore no longer counts towards its tenants' usage.
 
 ## 0.3.0-dev
 
