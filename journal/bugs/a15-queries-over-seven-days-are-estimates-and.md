@@ -12,7 +12,7 @@ Cause: Series that have ended
 
 ## Known issue
 
-Listings may name series with no point in the range, as in Prometheus.
+Listings may name series with no sample in the range, as in Prometheus.
 
 ## How it showed
 

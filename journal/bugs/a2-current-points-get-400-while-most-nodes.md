@@ -12,7 +12,7 @@ Cause: Wrong clocks
 
 ## Known issue
 
-With most nodes' clocks over 10 minutes slow, current points get 400, as they do from Prometheus, unless more senders have the true time than share that clock. Senders are told apart by address, so those behind one proxy count once, and the first to come each lose a request. If no request can be stored at all, a few minutes' points are lost after the first minute, and after an hour the date is believed.
+With most nodes' clocks over 10 minutes slow, current samples get 400, as they do from Prometheus, unless more senders have the true time than share that clock. Senders are told apart by address, so those behind one proxy count once, and the first to come each lose a request. If no request can be stored at all, a few minutes' samples are lost after the first minute, and after an hour the date is believed.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A load balancer that `--external-url` does not name (a second one, an inner one) loses some nodes, or has a one-host source, and pages. One host behind its own proxy does too. 8159ec6b waited.
+Hosts can page if they write through a load balancer that `--external-url` does not name, such as a second or an inner one, and it loses its route to some nodes or has a source of one host behind it. So can one host behind its own proxy. Commit 8159ec6b waited in these cases.
 
 ## How it showed
 

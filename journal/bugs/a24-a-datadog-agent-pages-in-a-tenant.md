@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-In a tenant that has set its own lateness under 30 s, a Datadog Agent's first StatsD points can page, as can its backlog if the tenant has set a retry horizon under 180 s. In any other tenant, its first write makes all alerts 30 s later.
+In a tenant that has set its own lateness under 30 s, a Datadog Agent's first StatsD samples can page, as can its backlog if the tenant has set a retry horizon under 180 s. In any other tenant, its first write makes all alerts 30 s later.
 
 ## How it showed
 

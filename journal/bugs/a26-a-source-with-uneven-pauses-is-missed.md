@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A source that has lately paused twice by itself, as in two restarts, is missed only after as long, so a cut can page. One that writes less often than every 20 minutes is never awaited (F8).
+A source that has lately paused twice by itself, as in two restarts, is noticed as silent only after as long a pause, so a cut can page. A source that writes less often than every 20 minutes is never awaited (F8).
 
 ## How it showed
 

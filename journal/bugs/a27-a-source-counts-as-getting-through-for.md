@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A source counts as getting through for about 2 min after three quarters of its series ended without stale markers, or moved. A cut site that returns through another node loses its wait (F690).
+A source still counts as getting through for about 2 min after three quarters of its series ended without stale markers, or moved, so a cut in that time can page. A cut-off site that returns through another node is no longer awaited (F690).
 
 ## How it showed
 

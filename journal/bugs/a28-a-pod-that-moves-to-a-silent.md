@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A pod that moves to a silent source pages in aggregates and recorded counts. With a lost zone, or over 64 silent sources, a few points pass for a whole series (F531).
+A pod that moves to a silent source can page in aggregates and recorded counts. With a lost zone, or over 64 silent sources, a series of which only a few samples have arrived is taken for complete (F531).
 
 ## How it showed
 

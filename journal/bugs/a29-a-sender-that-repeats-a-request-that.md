@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A sender that repeats a request that got 400, and holds back newer points, pages.
+A sender that repeats a request that got 400, and holds back newer samples, pages.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Cause: Samples that an SDK dropped
 
 ## Known issue
 
-A true alert near an SDK's gap or a recovery comes only as a report for up to two hours, which outside routes by `alertname` miss. They also miss a breach that late points reveal, if the Alertmanager does not show its configuration.
+A true alert near an SDK's gap or a recovery comes only as a report for up to two hours, which outside routes by `alertname` miss. They also miss a breach that late samples reveal, if the Alertmanager does not show its configuration.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Cause: Recovery and standbys
 
 ## Known issue
 
-After `recover`, an alert ends and pages again, or restarts its `for`. At an outside Alertmanager, one whose points were all lost in a `--reset` is not resolved, and lapses after six hours. A pager whose own partition is reset forgets its alerts, and may never resolve them.
+After `recover`, an alert ends and pages again, or restarts its `for`. At an outside Alertmanager, one whose samples were all lost in a `--reset` is not resolved, and lapses after six hours. A pager whose own partition is reset forgets its alerts, and may never resolve them.
 
 ## How it showed
 

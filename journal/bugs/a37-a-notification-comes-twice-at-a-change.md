@@ -6,7 +6,7 @@ Area: Rules and the pager
 
 ## Known issue
 
-A notification comes twice at a change of leader. Tidemark's own alerts resolve and fire again.
+A notification can come twice at a change of leader. Tidemark's own alerts can then resolve and fire again.
 
 ## How it showed
 

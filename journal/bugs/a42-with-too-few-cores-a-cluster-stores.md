@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-With fewer cores than its load needs, a cluster stores almost nothing for minutes. Millions of new series, the brief's own burst, give 503 for over 10 s. No test shows it yet.
+With fewer cores than its load needs, a cluster stores almost nothing for minutes. Millions of new series, as in a bad deploy, give 503 for over 10 s. No test shows it yet.
 
 ## How it showed
 

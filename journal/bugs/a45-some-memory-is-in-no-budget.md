@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-Memory in no budget: the copy of a dense series' head that is read back for a retried point, lanes, a pager's lists (7 times its alerts), routes (H30).
+Some memory is in no budget: the copy of a dense series' newest samples that is read back to check a retried sample, the state of rules that lag behind their group, a pager's records of what it has sent (7 times the size of its alerts), and its routes (H30).
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Area: Rules and the pager
 
 ## Known issue
 
-A window that a recorder can never finish holds its readers until a person acts. A selector without a metric name is held by a recorder that owes, unless that rule aggregates away a label which it asks for. `rules list` hides a deleted group that owes.
+If a recording rule can never finish a deferred evaluation, the rules that read it wait until a person acts. A selector without a metric name waits for any such rule, unless that rule aggregates away a label which the selector asks for. `rules list` hides a deleted group that still has deferred evaluations.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Series that fell silent with a dark zone, or with two nodes, are awaited with no timer. So they are if a witness never answers (F530).
+Series that fell silent with an unreachable zone, or with two nodes, are awaited with no timer. They also are if a node that could tell what happened never answers (F530).
 
 ## How it showed
 

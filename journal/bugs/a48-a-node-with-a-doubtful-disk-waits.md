@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-A node waits for an operator: with two replicas, an unconfirmed disk, an empty disk without `--cluster-id`, or a very old disk.
+A node waits for an operator, and does not come back by itself, if there are only two replicas, if its disk cannot be confirmed as current, if its disk is empty and it has no `--cluster-id`, or if its disk is very old.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-Strings beside numbers, and exemplars that are invalid or over 1 KiB, get 2xx and are not stored. Neither is a point, and Prometheus drops such exemplars too.
+Strings beside numbers, and exemplars that are invalid or over 1 KiB, get 2xx and are not stored. Neither is a sample, and Prometheus drops such exemplars too.
 
 ## What was done
 

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Hosts that are a whole source and stop without stale markers (a job, each night) hold their tenant two hours. After `recover`, that holds earlier windows too.
+If all the hosts of a source stop without stale markers, as a nightly job's do, they hold their tenant for two hours. After `recover`, that holds earlier evaluations too.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-One stuck, behind or throttled sender holds all of its tenant's `absent` and wide aggregates without end; a slow clock is enough under throttling.
+One sender that is stuck, behind or throttled holds all of its tenant's `absent` alerts and wide aggregates for as long as that lasts. While the tenant is throttled, a slow clock is enough.
 
 ## How it showed
 

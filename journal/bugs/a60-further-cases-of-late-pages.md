@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Further late pages: a new or uneven series after a node fails; a flapping uplink (345 s, notice after 160); a dark node alone in its zone; over 60 stuck senders or 64 silent sources; alerts on recorded series with a gap.
+Pages miss their [target delays](../../docs/guarantees.md#how-late-a-page-may-be) in further cases: a new or uneven series after a node fails; a flapping uplink (345 s, with `TidemarkSourceSilent` after 160 s); an unreachable node that is alone in its zone; over 60 stuck senders or 64 silent sources; and alerts on recorded series with a gap.
 
 ## How it showed
 

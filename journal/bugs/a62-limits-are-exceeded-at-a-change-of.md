@@ -6,7 +6,7 @@ Area: Queries, the UI and the commands
 
 ## Known issue
 
-Limits are exceeded at a change of quota owner; rules and resharding double `max_series`; `ALERTS` take the senders' room.
+A tenant can [exceed its limits](../../docs/limits.md#how-exact-the-limits-are) when its quota owner changes. Rules and resharding can take it to twice `max_series`, and `ALERTS` series use up room that its senders need.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Cause: Input that is not stored
 
 ## Known issue
 
-A request that a small node cannot take even in parts gets 413, so most senders drop its points. Nothing is acknowledged, and the answer names `--memory`.
+A request that a small node cannot take even in parts gets 413, so most senders drop its samples. Nothing is acknowledged, and the answer names `--memory`.
 
 ## How it showed
 

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-An aggregate over other sites' series waits for two retry horizons, not one, if its window is in the last 105 s of a site's cut. It can page up to about 200 s late, and `TidemarkSourceSilent` does not name it. The target is 110 s.
+An aggregate over other sites' series waits for two retry horizons, not one, if its evaluation is for the last 105 s of a site's cut. It can page up to about 200 s late, and `TidemarkSourceSilent` does not name it. The target is 110 s.
 
 ## How it shows
 

@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-Datadog Agents at one address whose uploads break off before the host is read share one hold, and the later ones page.
+If several Datadog Agents share an address, and their uploads break off before the host's name is read, they are awaited as one Agent, and all but the first page.
 
 ## What has been tried for that
 

@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-An alert passes a failed request that had an extra point or a new series of a host; or a host whose sender has several queues.
+An alert can be evaluated without the samples of a failed request, if they were an extra sample between two regular ones or a host's new series, or if the host's sender has several queues.
 
 ## Two histories
 

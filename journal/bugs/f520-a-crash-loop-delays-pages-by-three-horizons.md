@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-While a node crashes more often than once in a retry horizon, alerts about missing data, and the aggregates that a silent series could change, page up to 310 s late. The target is 120 s. Stop the node until it is mended.
+While a node crashes more often than once in a retry horizon, alerts about missing data, and the aggregates that a silent series could change, page up to 310 s late. The target is 120 s. Stop the node until it is repaired.
 
 ## How it shows
 

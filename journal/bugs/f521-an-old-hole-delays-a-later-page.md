@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-While a node crashes more often than once in a retry horizon, a host that was down in the last five minutes, or has sent fewer than four points, can page up to 110 s late although its points have arrived. The target is 25 s.
+While a node crashes more often than once in a retry horizon, a host that was down in the last five minutes, or has sent fewer than four samples, can page up to 110 s late although its samples have arrived. The target is 25 s.
 
 ## How it shows
 

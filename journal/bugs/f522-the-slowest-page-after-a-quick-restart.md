@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-After a node is killed and started again, an alert about missing data can page 113 s after its window. The target is 110 s.
+After a node is killed and started again, an alert about missing data can page 113 s after the moment that it is about. The target is 110 s.
 
 ## How it shows
 

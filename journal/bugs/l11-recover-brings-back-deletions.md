@@ -12,7 +12,7 @@ Cause: Recovery and standbys
 
 ## Known issue
 
-A recovery brings back deleted points and exemplars that no survivor or bucket knew of.
+A recovery brings back deleted samples and exemplars that no survivor or bucket knew of.
 
 ## As it was closed
 

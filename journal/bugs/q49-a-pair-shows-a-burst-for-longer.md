@@ -12,7 +12,7 @@ Cause: HA pairs
 
 ## Known issue
 
-At a pair's takeover a burst shows longer, lower or not at all; a rate is off by the clocks' difference; a reset is missed; a slower half hides `up` of 0.
+At an HA pair's failover, a burst can show for longer, lower or not at all, a rate can be off by the difference between the replicas' clocks, and a counter reset can be missed. A replica with a longer scrape interval can hide the other's `up` of 0.
 
 ## Two histories
 

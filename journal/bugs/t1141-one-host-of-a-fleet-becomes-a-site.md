@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-A host that scrapes three or more containers in one job, under names that no other host uses, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
+A host that scrapes three or more containers in one job, under names that no other host uses, is taken for a site, so its death sends `TidemarkSourceSilent` and pages two hours late. Commit 1a1dfa2e paged on time while others of its source went on. A `host` or `node` label on all its series avoids it.
 
 ## How it showed
 

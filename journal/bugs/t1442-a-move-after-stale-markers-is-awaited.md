@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-If a source changes its name within about a minute after stale markers for most of its series, a host that dies then sends `TidemarkSourceSilent` and pages two hours late. A deploy or one round of failed scrapes sends such markers. 1a1dfa2e paged on time after failed scrapes. `tidemark release` ends the wait.
+If a source changes its name within about a minute after stale markers for most of its series, a host that dies then sends `TidemarkSourceSilent` and pages two hours late. A deploy or one round of failed scrapes sends such markers. Commit 1a1dfa2e paged on time after failed scrapes. `tidemark release` ends the wait.
 
 ## How it showed
 

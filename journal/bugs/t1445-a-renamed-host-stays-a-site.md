@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-A host becomes a site if one request has its system exporter's points under an old name and a new one, and no stale marker, so its death can send `TidemarkSourceSilent` and page two hours late. A backlog from the time of a rename can have that. 1a1dfa2e paged on time. A `host` label that does not change avoids it.
+A host becomes a site if one request has its system exporter's samples under an old name and a new one, and no stale marker, so its death can send `TidemarkSourceSilent` and page two hours late. A backlog from the time of a rename can have that. Commit 1a1dfa2e paged on time. A `host` label that does not change avoids it.
 
 ## How it showed
 

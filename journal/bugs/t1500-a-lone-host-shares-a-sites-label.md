@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-Without `X-Forwarded-For`, a lone host that shares a label such as `env` with a scraper waits with that site, for up to two hours, if it dies within about a minute of the site's cut. 1a1dfa2e paged on time. It still counts as the site, whose cut then pages, if the label names a place, or if its requests name no machine or two in one job. `X-Tidemark-Source` avoids all that.
+Without `X-Forwarded-For`, a lone host that shares a label such as `env` with a scraper waits with that site, for up to two hours, if it dies within about a minute of the site's cut. Commit 1a1dfa2e paged on time. It still counts as the site, whose cut then pages, if the label names a place, or if its requests name no machine or two in one job. `X-Tidemark-Source` avoids all that.
 
 ## How it showed
 

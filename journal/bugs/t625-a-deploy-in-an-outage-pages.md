@@ -10,7 +10,7 @@ Cause: Samples that an SDK dropped
 
 ## Known issue
 
-An SDK's gap can page if its series of deltas had no point in the five minutes before the outage, or has under three points around it.
+An SDK's gap can page if its series of deltas had no sample in the five minutes before the outage, or has under three samples around it.
 
 ## How it showed
 

@@ -10,7 +10,7 @@ Cause: HA pairs
 
 ## Known issue
 
-One dead or stuck half holds pages that the other half has all the points for. Sums, absences and recorded series wait for it as for any sender. Give both halves one `X-Tidemark-Source`, and a dead one holds nothing.
+One dead or stuck replica of an HA pair holds alerts for which the other replica has all the samples. Sums, absences and recorded series wait for it as for any sender. Give both replicas one `X-Tidemark-Source`, and a dead replica holds nothing.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ Cause: Late notifications
 
 ## Known issue
 
-A true warning whose data is whole can page while the points of a critical alert that would have inhibited it are still awaited.
+A true warning whose data is whole can page while the samples of a critical alert that would have inhibited it are still awaited.
 
 ## The cause
 

@@ -10,7 +10,7 @@ Cause: HA pairs
 
 ## Known issue
 
-A series that begins just as a pair's preferred half fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`.
+A series that begins just as an HA pair's preferred replica fails is shown an interval late, so its page is late, or lost if it barely outlasts its `for`.
 
 ## How it was first known
 

@@ -10,7 +10,7 @@ Cause: Late notifications
 
 ## Known issue
 
-Just after a cut, a true warning can page while the rule of a critical alert that would inhibit it is still catching up on points that have arrived. No test shows it yet.
+Just after a cut, a true warning can page while the rule of a critical alert that would inhibit it is still catching up on samples that have arrived. No test shows it yet.
 
 ## The fix that is left to build
 

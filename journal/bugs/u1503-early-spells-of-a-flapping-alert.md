@@ -10,7 +10,7 @@ Cause: Late notifications
 
 ## Known issue
 
-Of an alert that flapped through a long hold, only the last 5 to 10 minutes of firing are replayed, and its earlier spells page nobody. No test shows it yet.
+If an alert flapped during a long hold, only its last 5 to 10 minutes of firing are sent afterwards, and its earlier firings page nobody. No test shows it yet.
 
 ## The fix that is left to build
 

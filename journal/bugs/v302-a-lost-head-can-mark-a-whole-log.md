@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-If the bucket loses a partition's head while its leader changes, the partition's answers can be marked as after a recovery, though no point is lost. `loss_accepted_until` ends that.
+If the bucket loses a partition's manifest while its leader changes, the partition's answers can be marked as after a recovery, though no sample is lost. `loss_accepted_until` ends that.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ Cause: Late notifications
 
 ## Known issue
 
-A resolution that timed out can end a later page for 5 s.
+A resolution whose request to an outside Alertmanager timed out can still arrive, and end a later firing of the same alert for 5 s.
 
 ## As it was closed
 
