@@ -62,7 +62,7 @@ func (f *followed) isOf(t *tenant.Tenant, exists bool) bool {
 
 // isDue reports whether the history or a deletion is waiting.
 func (f *followed) isDue(t *tenant.Tenant) bool {
-	return f.isCopy && (f.hasMissed || !t.Region.Current || t.Region.Repeated != f.Deleted)
+	return f.isCopy && (f.hasMissed || !t.Region.Current || t.Region.Repeated != f.Deleted.End)
 }
 
 // awaitsDeletion reports whether one is under way. Points that are written again meanwhile are gone for a moment when it is repeated.
@@ -70,9 +70,9 @@ func (f *followed) awaitsDeletion(now time.Duration) bool {
 	return f.Deleting != 0 && now-f.deletingSince < longestDeletion
 }
 
-func (f *followed) confirmed(t *tenant.Tenant, now time.Duration) int64 {
+func (f *followed) confirmed(t *tenant.Tenant, now time.Duration) tenant.DeletionMark {
 	if t == nil || now-f.deletedSince < confirmAfter {
-		return 0
+		return tenant.DeletionMark{}
 	}
 	return t.Region.Repeated
 }
@@ -128,7 +128,7 @@ func (s *share) remember(id string, f *followed) {
 	if f.dashboardSum, f.hasMissed = old.dashboardSum, old.hasMissed; f.Deleting == old.Deleting {
 		f.deletingSince = old.deletingSince
 	}
-	if f.Deleted == old.Deleted {
+	if f.Deleted.End == old.Deleted.End {
 		f.deletedSince = old.deletedSince
 	}
 }
@@ -172,7 +172,7 @@ func (s *share) mirrorTenant(ctx context.Context, d *document) (*followed, error
 		return nil, fmt.Errorf("it is not copied, since this cluster has a tenant of that name too; delete it at one of them")
 	}
 	now := s.cfg.Clock.Now()
-	m := catalog.Mirror{Profile: &d.Profile, HasPager: d.Pager != nil, Sum: d.Sum ^ s.template, Repeated: d.Deleted, At: now.UnixMilli()}
+	m := catalog.Mirror{Profile: &d.Profile, HasPager: d.Pager != nil, Sum: d.Sum ^ s.template, Repeated: d.Deleted.End, At: now.UnixMilli()}
 	for _, g := range d.Groups {
 		m.Groups = append(m.Groups, [2]string{g.Namespace, g.Name})
 	}
@@ -246,7 +246,7 @@ func (s *share) repeatDeletions(ctx context.Context, r *round) {
 	var all errgroup.Group
 	all.SetLimit(copiesAtOnce)
 	for id, f := range r.due {
-		if t := r.tenants[id]; t != nil && t.Region.Repeated != f.Deleted && s.tenants[id] != nil && r.hasWhole(s.tenants[id].Partitions) {
+		if t := r.tenants[id]; t != nil && t.Region.Repeated != f.Deleted.End && s.tenants[id] != nil && r.hasWhole(s.tenants[id].Partitions) {
 			all.Go(func() error {
 				if err := s.repeat(ctx, t, f, s.tenants[id].Partitions); err != nil {
 					r.note(fmt.Errorf("a deletion of tenant %s: %w", id, err))
@@ -262,23 +262,22 @@ func (s *share) repeatDeletions(ctx context.Context, r *round) {
 func (s *share) repeat(ctx context.Context, t *tenant.Tenant, f *followed, partitions []model.Partition) error {
 	// The caller keeps a deletion from reaching a later tenant of the name.
 	ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation, Catalog: s.cfg.Catalog})
-	lacking := f.Deleted - t.Region.Repeated
-	if lacking < 0 {
-		return errors.New("the other cluster has gone back to before it, and may lack points that are only here; " +
-			"promote the tenant here, or delete it here to have it copied again")
-	} else if lacking > int64(len(f.Kept)) {
+	lacking, isInLog := f.Deleted.After(t.Region.Repeated)
+	if !isInLog && t.Region.Repeated.Predates(f.Deleted) && !t.Region.Repeated.Forked {
 		return s.startAgain(ctx, t, f)
+	} else if !isInLog {
+		return s.stopAtFork(ctx, t)
 	}
 	var again []wanted
-	for _, encoded := range f.Kept[len(f.Kept)-int(lacking):] {
-		d, err := shard.DecodeDeletion(encoded)
+	for _, kept := range lacking {
+		d, err := shard.DecodeDeletion(kept.Series)
 		if err != nil {
 			return err
 		}
 		if err := s.delete(ctx, t.ID, *d); err != nil {
 			return err
 		}
-		again = append(again, wanted{Tenant: t.ID, Generation: t.Region.Generation, Deletion: encoded})
+		again = append(again, wanted{Tenant: t.ID, Generation: t.Region.Generation, Deletion: kept.Series})
 	}
 	wants := map[model.Partition][]wanted{}
 	for _, p := range partitions {
@@ -287,7 +286,23 @@ func (s *share) repeat(ctx context.Context, t *tenant.Tenant, f *followed, parti
 	if failed := s.copyAll(ctx, wants, map[string]*tenant.Tenant{t.ID: t}); len(failed) > 0 {
 		return failed[slices.Min(slices.Collect(maps.Keys(failed)))]
 	}
-	return s.change(ctx, catalog.RegionChange{Repeated: map[string]int64{t.ID: f.Deleted}})
+	return s.setRepeated(ctx, t.ID, f.Deleted.End)
+}
+
+func (s *share) setRepeated(ctx context.Context, id string, mark tenant.DeletionMark) error {
+	return s.change(ctx, catalog.RegionChange{Repeated: map[string]tenant.DeletionMark{id: mark}})
+}
+
+// stopAtFork has the catalog remember the fork, or the tenant would be emptied once the other's log no longer shows it.
+func (s *share) stopAtFork(ctx context.Context, t *tenant.Tenant) error {
+	if mark := t.Region.Repeated; !mark.Forked {
+		mark.Forked = true
+		if err := s.setRepeated(ctx, t.ID, mark); err != nil {
+			return err
+		}
+	}
+	return errors.New("the other cluster has gone back to before it, and may lack points that are only here; " +
+		"promote the tenant here, or delete it here to have it copied again")
 }
 
 // startAgain is for a tenant whose deletions are not all known. Its answers are marked before it loses any point.
@@ -306,7 +321,7 @@ func (s *share) startAgain(ctx context.Context, t *tenant.Tenant, f *followed) e
 	if err := s.delete(ctx, t.ID, shard.Deletion{Selectors: everything, MinT: math.MinInt64, MaxT: math.MaxInt64}); err != nil {
 		return err
 	}
-	return s.change(ctx, catalog.RegionChange{Repeated: map[string]int64{t.ID: f.Deleted}})
+	return s.setRepeated(ctx, t.ID, f.Deleted.End)
 }
 
 func (s *share) delete(ctx context.Context, id string, d shard.Deletion) error {

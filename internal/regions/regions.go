@@ -105,7 +105,7 @@ type known struct {
 	Sum        uint64 `json:"sum,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
 	// Confirmed is as in catalog.RegionChange.
-	Confirmed int64 `json:"confirmed,omitempty"`
+	Confirmed tenant.DeletionMark `json:"confirmed,omitzero"`
 }
 
 // A tapRequest is the part of that which goes on to the nodes that have the replicas.
@@ -122,7 +122,7 @@ type tapRequest struct {
 // A roundAnswer is followed by each node's message, which is a tapAnswer and a page.
 type roundAnswer struct {
 	Partitions int `json:"partitions"`
-	// Documents are those that differ from what is known, and are newer than the points. More says that others did not fit.
+	// Documents are those that differ from what is known, and are newer than the points. More says that others are yet to come.
 	Documents []document `json:"documents,omitempty"`
 	More      bool       `json:"more,omitempty"`
 	// Deleted are the known tenants that have been deleted. Absent are those that are gone otherwise, or are standbys.

@@ -256,7 +256,7 @@ func (s *share) join(ctx context.Context, r *round) {
 	var joining []string
 	for id, f := range r.due {
 		t, ok := s.cfg.Catalog.Tenant(id)
-		if !ok || r.tenants[id] == nil || s.isOnTaps(t) || t.Region.Repeated != f.Deleted || s.tenants[id] == nil || !r.hasWhole(s.tenants[id].Partitions) {
+		if !ok || r.tenants[id] == nil || s.isOnTaps(t) || t.Region.Repeated != f.Deleted.End || s.tenants[id] == nil || !r.hasWhole(s.tenants[id].Partitions) {
 			continue
 		}
 		joining = append(joining, id)
@@ -290,7 +290,7 @@ func (s *share) publish(ctx context.Context, r *round) error {
 		}
 		all[id] = c.Copied(id)
 		f := s.tenants[id]
-		if f == nil || f.hasMissed || t.Region.Repeated != f.Deleted || f.awaitsDeletion(s.cfg.Clock.Mono()) || !r.hasWhole(f.Partitions) {
+		if f == nil || f.hasMissed || t.Region.Repeated != f.Deleted.End || f.awaitsDeletion(s.cfg.Clock.Mono()) || !r.hasWhole(f.Partitions) {
 			continue
 		}
 		copied, lostAt := r.reached(id, f.Partitions)

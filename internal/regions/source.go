@@ -210,18 +210,21 @@ func (s *Source) askTaps(ctx context.Context, r tapRequest, partitions int) (mes
 // addDocuments gives out none of a tenant until its deletions are being kept.
 func (s *Source) addDocuments(ctx context.Context, r *roundRequest, answer *roundAnswer) error {
 	c := s.cfg.Catalog
-	present, confirmed, size := map[string]bool{}, map[string]int64{}, 0
+	present, confirmed, size := map[string]bool{}, map[string]tenant.DeletionMark{}, 0
 	for _, d := range c.Documents(r.has) {
 		here, isKnown := r.Known[d.Tenant]
 		if isKnown && here.Generation != d.Record.Generation {
 			continue
 		}
 		present[d.Tenant] = true
-		if !d.Of.Region.Followed || (len(d.Kept) > 0 && here.Confirmed > d.Deleted-int64(len(d.Kept))) {
+		if !d.Of.Region.Followed || len(d.Deleted.Confirm(here.Confirmed).Kept) < len(d.Deleted.Kept) {
 			confirmed[d.Tenant] = here.Confirmed
 		}
 		switch summed := s.sum(d); {
-		case !d.Of.Region.Followed, summed.Sum == here.Sum:
+		case !d.Of.Region.Followed:
+			// If it is known, this catalog has gone back, and the standby must not go on by the document that it has.
+			answer.More = answer.More || isKnown
+		case summed.Sum == here.Sum:
 		case size > documentBytes || len(answer.Documents) == documentsAtOnce:
 			answer.More = true
 		default:

@@ -24,8 +24,8 @@ type Region struct {
 	Seed uint64 `json:"seed,omitempty"`
 	// Sum is that of the document from which it has its settings.
 	Sum uint64 `json:"sum,omitempty"`
-	// Repeated counts the peer's deletions that have been repeated here. It is -1 if this cluster has made some that the peer has not.
-	Repeated int64 `json:"repeated,omitempty"`
+	// Repeated is how far the peer's deletions have been repeated here.
+	Repeated DeletionMark `json:"repeated,omitzero"`
 	// LostAt is the time of the peer's latest recovery, whose mark the copy inherits.
 	LostAt int64 `json:"lost_at,omitempty"`
 	// PeerGapAt is the peer's PromotedAt, which marks the copy in the same way for as long as it is set.
@@ -35,12 +35,11 @@ type Region struct {
 	// Handover is read through Tenant.Handover. A copy inherits it.
 	Handover Handover `json:"handover,omitzero"`
 
-	// Followed says that a standby has asked for the tenant. Deleted then counts its deletions of series. Kept has the latest,
-	// as encoded shard.Deletions, and LastEnded is the ID of the last.
-	Followed  bool     `json:"followed,omitempty"`
-	Deleted   int64    `json:"deleted,omitempty"`
-	Kept      [][]byte `json:"kept,omitempty"`
-	LastEnded uint64   `json:"last_ended,omitempty"`
+	// Followed says that a standby has asked for the tenant. Deleted then lists its deletions of series, and LastEnded is the
+	// ID of the last one that was made in this cluster.
+	Followed  bool        `json:"followed,omitempty"`
+	Deleted   DeletionLog `json:"deleted,omitzero"`
+	LastEnded uint64      `json:"last_ended,omitempty"`
 }
 
 // Copied says what a copy has. Both times are 0 until it has the history.

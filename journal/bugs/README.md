@@ -126,7 +126,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U115: two lost edits of a group doubled some records](u115-two-lost-edits-double-some-records.md)
 - [U1500: after a recovery, rules record the deleted points that a backup has brought back](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
-- [W1201: a standby can miss deletions after the first cluster has gone back **(open)**](w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md)
+- [W1201: a standby missed deletions after the first cluster had gone back](w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md)
 
 ## Old copies of the catalog, and late calls
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -184,23 +185,31 @@ func TestAnOldClusterThatFollowsAtOnceKeepsThePointsOfTheGap(t *testing.T) {
 	r.old.awaitSame(r.next, at, "copied", "uncopied", "deleted")
 }
 
-func TestAStandbyKeepsWhatAFirstClusterWithAnOldDiskHasLost(t *testing.T) {
-	t.Parallel()
-	r, at, earlier := startTwoRegions(t), time.Now().Add(-time.Minute), t.TempDir()
-	n := r.first.Nodes[0]
+// saveFirst copies the first cluster's disk, and returns a function that puts the copy back.
+func (r twoRegions) saveFirst(t *testing.T) (goBack func()) {
+	n, earlier := r.first.Nodes[0], t.TempDir()
 	whileStopped := func(do func() error) {
 		r.first.Stop()
 		require.NoError(t, do())
 		require.NoError(t, n.Start())
 		require.NoError(t, r.first.WaitReady(patiently(t)))
 	}
+	whileStopped(func() error { return os.CopyFS(earlier, os.DirFS(n.Data)) })
+	return func() {
+		whileStopped(func() error { return errors.Join(os.RemoveAll(n.Data), os.CopyFS(n.Data, os.DirFS(earlier))) })
+	}
+}
+
+func TestAStandbyKeepsWhatAFirstClusterWithAnOldDiskHasLost(t *testing.T) {
+	t.Parallel()
+	r, at := startTwoRegions(t), time.Now().Add(-time.Minute)
 	r.old.write(seriesAt(at, 1, "deleted"))
 	r.follow()
-	whileStopped(func() error { return os.CopyFS(earlier, os.DirFS(n.Data)) })
+	goBack := r.saveFirst(t)
 	r.old.write(seriesAt(at, 1, "lost"))
 	r.old.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted", "")
 	r.next.awaitCopied()
-	whileStopped(func() error { return errors.Join(os.RemoveAll(n.Data), os.CopyFS(n.Data, os.DirFS(earlier))) })
+	goBack()
 	eventually(t, func(t *assert.CollectT) {
 		if kept, _ := r.next.ask(t, "lost", at); len(kept) > 0 {
 			r.nextShell.run(t, "status", 3, "has gone back")
@@ -211,6 +220,64 @@ func TestAStandbyKeepsWhatAFirstClusterWithAnOldDiskHasLost(t *testing.T) {
 
 	r.next.must("DELETE", "/admin/tenants/a", "")
 	r.next.awaitSame(r.old, at, `{__name__=~"lost|deleted"}`)
+}
+
+// W1201: the standby compared only how many deletions each had made.
+func TestAStandbyNoticesOtherDeletionsInPlaceOfThoseThatWereLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lost, made      int
+		savedUnfollowed bool
+	}{"as many": {1, 1, false}, "more": {1, 2, false}, "unlisted": {0, 1, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, at := startTwoRegions(t), time.Now().Add(-time.Minute)
+			deleteSome := func(prefix string, count int) {
+				for i := range count {
+					r.old.must("POST", fmt.Sprint("/api/v1/admin/tsdb/delete_series?match[]=", prefix, i), "")
+				}
+			}
+			r.old.write(seriesAt(at, 1, "early0"), seriesAt(at, 1, "late0"), seriesAt(at, 1, "kept"))
+			if !c.savedUnfollowed {
+				r.follow()
+			}
+			goBack := r.saveFirst(t)
+			r.follow()
+			r.old.write(seriesAt(at, 1, "lost"))
+			deleteSome("early", c.lost)
+			r.next.awaitCopied()
+			r.cut()
+			goBack()
+			deleteSome("late", c.made)
+			healedAt := time.Now()
+			r.heal()
+			eventually(t, func(t *assert.CollectT) {
+				require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "has gone back")
+			})
+			_, stale := r.next.ask(t, "late0", healedAt)
+			require.False(t, stale.Tidemark.Complete)
+			require.Less(t, decode[standbyStatus](t, r.next.call("GET", "/admin/standby", "")).Tenants[0].AsOf, float64(healedAt.UnixMilli())/1000)
+
+			// The fork is pushed out of the first cluster's list, and the standby still keeps what only it has.
+			for i := range 3 {
+				r.old.must("POST", "/api/v1/admin/tsdb/delete_series", fmt.Sprint("match[]=", strings.Repeat("x", 40<<10), i),
+					"Content-Type", "application/x-www-form-urlencoded")
+			}
+			for _, marker := range []string{"first", "second", "third"} {
+				r.old.write(seriesAt(at, 1, marker))
+				eventually(t, func(t *assert.CollectT) {
+					got, _ := r.next.ask(t, marker, at)
+					require.Len(t, got, 1)
+				})
+			}
+			require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "has gone back")
+			kept, _ := r.next.ask(t, "lost", at)
+			require.Len(t, kept, 1)
+
+			r.next.must("DELETE", "/admin/tenants/a", "")
+			r.next.awaitSame(r.old, at, `{__name__=~"early0|late0|kept|lost"}`)
+		})
+	}
 }
 
 func TestATenantThatWasNeverCopiedIsMarkedAfterAPromotion(t *testing.T) {

@@ -16,10 +16,9 @@ type Document struct {
 	Profile
 	Groups []*RuleGroup `json:"groups,omitempty"`
 	Pager  *Pager       `json:"pager,omitempty"`
-	// Deleted and Kept are as in tenant.Region. Deleting is the ID of a deletion that has begun and not ended, or 0.
-	Deleted  int64    `json:"deleted,omitempty"`
-	Kept     [][]byte `json:"kept,omitempty"`
-	Deleting uint64   `json:"deleting,omitempty"`
+	// Deleted is as in tenant.Region. Deleting is the ID of a deletion that has begun and not ended, or 0.
+	Deleted  tenant.DeletionLog `json:"deleted,omitzero"`
+	Deleting uint64             `json:"deleting,omitempty"`
 	// Of is the tenant that it was made from.
 	Of *tenant.Tenant `json:"-"`
 }
@@ -56,7 +55,7 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 				continue
 			}
 			record := s.Tenants[id]
-			d := Document{Groups: s.RuleGroups[id], Pager: s.Pagers[id], Deleted: t.Region.Deleted, Kept: t.Region.Kept, Of: t}
+			d := Document{Groups: s.RuleGroups[id], Pager: s.Pagers[id], Deleted: t.Region.Deleted, Of: t}
 			d.Profile = Profile{
 				Tenant: id, Term: t.Region.Term, LostAt: max(t.LatestLoss(), t.Region.LostAt), Settings: &t.Settings, Tokens: tokens[id],
 				Seed: t.Seed(s.InitialCluster.Cluster.Seed), GapAt: max(t.Region.PromotedAt, t.Region.PeerGapAt), Handover: t.Handover(),
@@ -110,9 +109,9 @@ type Mirror struct {
 	Groups   [][2]string `json:"groups,omitempty"`
 	HasPager bool        `json:"has_pager,omitempty"`
 	// Sum is as in tenant.Region, and so is Repeated, for a tenant that is new.
-	Sum      uint64 `json:"sum,omitempty"`
-	Repeated int64  `json:"repeated,omitempty"`
-	At       int64  `json:"at,omitempty"`
+	Sum      uint64              `json:"sum,omitempty"`
+	Repeated tenant.DeletionMark `json:"repeated,omitzero"`
+	At       int64               `json:"at,omitempty"`
 
 	Group *RuleGroup `json:"group,omitempty"`
 	Pager *Pager     `json:"pager,omitempty"`

@@ -19,9 +19,6 @@ import (
 // Shares is into how many parts the followed tenants are hashed. One node copies each.
 const Shares = 8
 
-// A followed tenant keeps so many deletions that no standby has confirmed. The last stays, whatever its size.
-const mostKeptDeletions, mostKeptBytes = 256, 64 << 10
-
 // ShareOf returns the share of a tenant.
 func ShareOf(id string) int { return int(xxh3.HashString(id) % Shares) }
 
@@ -69,18 +66,18 @@ type RegionChange struct {
 	Advance  *Advance `json:"advance,omitempty"`
 	Promote  *Promote `json:"promote,omitempty"`
 	// Repeated sets Region.Repeated. Restart has a tenant copied from the beginning. Filled ends the gaps of promoted tenants, given their terms.
-	Repeated map[string]int64  `json:"repeated,omitempty"`
-	Restart  string            `json:"restart,omitempty"`
-	Filled   map[string]uint64 `json:"filled,omitempty"`
+	Repeated map[string]tenant.DeletionMark `json:"repeated,omitempty"`
+	Restart  string                         `json:"restart,omitempty"`
+	Filled   map[string]uint64              `json:"filled,omitempty"`
 	// FilledAt goes with Filled. The other cluster's rules had stopped by then.
 	FilledAt int64 `json:"filled_at,omitempty"`
 	// Seen ends the Link's UnseenUntil of that time.
 	Seen int64 `json:"seen,omitempty"`
 
-	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, how many
+	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, up to where
 	// deletions need not be kept for it.
-	Confirmed map[string]int64 `json:"confirmed,omitempty"`
-	Yield     []Yield          `json:"yield,omitempty"`
+	Confirmed map[string]tenant.DeletionMark `json:"confirmed,omitempty"`
+	Yield     []Yield                        `json:"yield,omitempty"`
 }
 
 // Advance records a round of one share.
@@ -102,11 +99,11 @@ type Promote struct {
 type Yield struct {
 	Tenant string `json:"tenant"`
 	// Generation is the tenant's in the cluster that yields, and Successor that in the other. The rest are as in the promoted tenant's Region.
-	Generation uint64        `json:"generation,omitempty"`
-	Successor  uint64        `json:"successor,omitempty"`
-	Term       uint64        `json:"term"`
-	Copied     tenant.Copied `json:"copied,omitzero"`
-	Repeated   int64         `json:"repeated,omitempty"`
+	Generation uint64              `json:"generation,omitempty"`
+	Successor  uint64              `json:"successor,omitempty"`
+	Term       uint64              `json:"term"`
+	Copied     tenant.Copied       `json:"copied,omitzero"`
+	Repeated   tenant.DeletionMark `json:"repeated,omitzero"`
 }
 
 // CheckRegions says so if the upgrade must be finalized first.
@@ -196,8 +193,8 @@ func (s *state) changeRegions(c RegionChange) error {
 	case c.Advance != nil && 0 <= c.Advance.Share && c.Advance.Share < Shares:
 		s.advance(*c.Advance)
 	case c.Repeated != nil:
-		for id, count := range c.Repeated {
-			s.editCopy(id, func(r *tenant.Region) { r.Repeated = count })
+		for id, mark := range c.Repeated {
+			s.editCopy(id, func(r *tenant.Region) { r.Repeated = mark })
 		}
 	case c.Restart != "":
 		s.editCopy(c.Restart, func(r *tenant.Region) { r.Current, r.Copied = false, tenant.Copied{} })
@@ -327,8 +324,12 @@ func (s *state) promote(c Promote) error {
 		record = s.Tenants[id]
 		r := &record.Region
 		r.Standby, r.Term, r.PromotedAt, r.Sum = false, r.Term+1, c.At, 0
-		// The old cluster may come to follow this one, from now on.
-		r.Followed, r.Deleted, r.Kept, r.LastEnded = true, 0, nil, record.Deletions.Last
+		// The old cluster may come to follow this one, from now on. The log goes on from what both have deleted.
+		r.Followed, r.LastEnded = true, record.Deletions.Last
+		r.Deleted = tenant.DeletionLog{End: tenant.DeletionMark{Count: r.Repeated.Count, ID: r.Repeated.ID}}
+		if r.Repeated.Count < 0 {
+			r.Deleted.End = tenant.DeletionMark{ID: uint64(c.At)}
+		}
 		record.Awaiting = tenant.Awaiting{MissingFrom: min(r.Copied.Through, c.At), Since: c.At, Promoted: true}
 		record.Samplings = record.Samplings.Ended(c.At, func(uint64) bool { return true })
 		t := *s.tenants[id]
@@ -368,39 +369,16 @@ func (s *state) yield(peer uint64, all []Yield) {
 		}
 		yielded := tenant.Region{Standby: true, Term: y.Term, Peer: peer, Generation: y.Successor, Copied: y.Copied, LostAt: record.Region.LostAt}
 		yielded.Seed, yielded.Began, yielded.Handover = record.Region.Seed, y.Copied.AsOf, record.Region.Handover
-		if y.Repeated != record.Region.Deleted {
-			yielded.Repeated, yielded.Copied = -1, tenant.Copied{}
+		// A deletion that has not ended may have been made in some partitions.
+		own := record.followedRegion()
+		if yielded.Repeated = y.Repeated; y.Repeated != own.Deleted.End || own.LastEnded != record.Deletions.Last {
+			yielded.Repeated, yielded.Copied = tenant.DeletionMark{Count: -1}, tenant.Copied{}
 		}
 		s.editRegion(y.Tenant, func(r *tenant.Region) { *r = yielded })
 		s.setSuperseded(y.Tenant, nil)
 		s.measure(y.Tenant)
 	}
 	s.RulesVersion = s.Version
-}
-
-func (s *state) confirmDeletions(counts map[string]int64) {
-	for id, count := range counts {
-		last := s.Tenants[id].Deletions.Last
-		s.editRegion(id, func(r *tenant.Region) {
-			if !r.Followed {
-				r.Followed, r.LastEnded = true, last
-			}
-			r.Kept = r.Kept[len(r.Kept)-int(min(max(r.Deleted-count, 0), int64(len(r.Kept)))):]
-		})
-	}
-}
-
-// keepForStandbys notes a deletion of series that every partition has committed.
-func (s *state) keepForStandbys(d RecentDeletion) {
-	if !s.Tenants[d.Tenant].Region.Followed {
-		return
-	}
-	s.editRegion(d.Tenant, func(r *tenant.Region) {
-		r.Deleted, r.LastEnded, r.Kept = r.Deleted+1, d.ID, append(slices.Clip(r.Kept), d.Series)
-		for len(r.Kept) > mostKeptDeletions || (len(r.Kept) > 1 && len(slices.Concat(r.Kept...)) > mostKeptBytes) {
-			r.Kept = r.Kept[1:]
-		}
-	})
 }
 
 // refuseEditOfStandby returns an error for a change that would make a copy differ, or take the name of one.

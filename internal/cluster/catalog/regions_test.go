@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/release"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func changeRegions(s *state, c RegionChange) error { return s.apply(Change{Regions: &c}) }
@@ -53,26 +52,4 @@ func TestOfTwoClustersOneAlwaysRunsTheTenant(t *testing.T) {
 			require.False(t, here.isStandby("a") && there.isStandby("a"), "seed %d", seed)
 		}
 	}
-}
-
-func TestDeletionsAreKeptOnlyForAStandbyAndUntilItConfirms(t *testing.T) {
-	s := twoRegions(t)[0]
-	deleteSeries := func(id uint64) {
-		require.NoError(t, s.apply(Change{BeginDeletion: &BeginDeletion{ID: id, Tenant: "a"}}))
-		for range 2 {
-			require.NoError(t, s.apply(Change{KeepDeletion: &RecentDeletion{ID: id, Tenant: "a", Series: []byte{byte(id)}}}))
-		}
-	}
-	deleteSeries(1)
-	require.Zero(t, s.tenants["a"].Region)
-	require.NoError(t, changeRegions(s, RegionChange{Confirmed: map[string]int64{"a": 0}}))
-	deleteSeries(2)
-	deleteSeries(3)
-	require.NoError(t, changeRegions(s, RegionChange{Confirmed: map[string]int64{"a": 1}}))
-	require.Equal(t, tenant.Region{Followed: true, Deleted: 2, Kept: [][]byte{{3}}, LastEnded: 3}, s.tenants["a"].Region)
-
-	// The promoted copy has not repeated the second, so this one lacks points that it has.
-	require.NoError(t, changeRegions(s, RegionChange{Peer: 1, Yield: []Yield{{Tenant: "a", Term: 1, Repeated: 1, Copied: tenant.Copied{AsOf: 5}}}}))
-	require.Zero(t, s.copied("a"))
-	require.EqualValues(t, -1, s.tenants["a"].Region.Repeated)
 }

@@ -45,6 +45,8 @@ type Plan struct {
 	Replaced []rpc.NodeID
 	// LastLife is the highest Life of any replica.
 	LastLife uint64
+	// Recent has the recent deletions of every report, so some come several times.
+	Recent []catalog.RecentDeletion
 
 	deletions map[string]Deletion
 	// traces is by name. intact has the partitions that go on as they are, and whose replicas could all be read.
@@ -79,6 +81,7 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 	}
 	plan := Plan{Choices: map[multiraft.Group]Choice{}, deletions: map[string]Deletion{}}
 	for _, r := range p.reports {
+		plan.Recent = append(plan.Recent, r.RecentDeletions...)
 		for id, d := range r.Deletions {
 			note(plan.deletions, id, d)
 		}
