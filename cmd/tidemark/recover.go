@@ -58,7 +58,7 @@ func recoverCommand() *cobra.Command {
 	f.UintSliceVar(&o.reset, "reset", nil, "the `partitions` to start again empty")
 	f.BoolVar(&o.accept, "accept-loss", false, "do it")
 	f.BoolVar(&o.withoutBucket, "without-bucket", false,
-		"do not ask the node's bucket for the sealed points and deletions that it has missed")
+		"do not ask the node's bucket for the sealed samples and deletions that it has missed")
 	f.StringSliceVar(&o.repeat, "repeat-deletions", nil, "which of the deletions that only the bucket knows of to repeat: all, none, or their `ids`")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON")
 	return cmd

@@ -23,7 +23,7 @@ AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
 	var o backup.Options
-	cmd := action("backup PLACE", "Copy a running cluster's points, tenants, rules and tokens; with --tenant, only that tenant's",
+	cmd := action("backup PLACE", "Copy a running cluster's samples, tenants, rules and tokens; with --tenant, only that tenant's",
 		1, 1, func(args []string) error { return c.backup(args[0], o) })
 	c.bindSecretsKey(cmd)
 	cmd.Flags().BoolVar(&o.PlainSecrets, "plain-secrets", false, "if there is no key for the pagers' secrets, store them unencrypted")

@@ -25,7 +25,7 @@ func deleteCommand(c *invocation) *cobra.Command {
 	var start, end string
 	var yes, afterRestores bool
 	var cmd *cobra.Command
-	cmd = action("delete SELECTOR...", "Delete the points of the series that match any selector", 1, many, func(selectors []string) error {
+	cmd = action("delete SELECTOR...", "Delete the samples of the series that match any selector", 1, many, func(selectors []string) error {
 		form := url.Values{"match[]": selectors}
 		for name, text := range map[string]string{"start": start, "end": end} {
 			if !cmd.Flags().Changed(name) {
@@ -100,7 +100,7 @@ func (c *invocation) previewDeletion(form url.Values) error {
 
 func deleteTenantCommand(c *invocation) *cobra.Command {
 	var yes bool
-	cmd := action("delete TENANT", "Delete a tenant's points, rules, tokens and settings", 1, 1, func(args []string) error {
+	cmd := action("delete TENANT", "Delete a tenant's samples, rules, tokens and settings", 1, 1, func(args []string) error {
 		if err := c.checkTenantFlag(args[0]); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ import (
 const activePath = "/api/v1/status/active_queries"
 
 func queriesCommand(c *invocation) *cobra.Command {
-	cmd := action("queries", "Show a tenant's running and dearest queries, and stop one", 0, 0, c.listActiveQueries)
+	cmd := action("queries", "Show a tenant's running and costliest queries, and stop one", 0, 0, c.listActiveQueries)
 	last := model.Duration(10 * time.Minute)
 	top := action("top", "Show the queries that have taken the most time", 0, 0, func([]string) error { return c.listTopQueries(last) })
 	top.Flags().Var(&last, "last", "how far to look back")

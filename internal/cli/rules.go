@@ -44,7 +44,7 @@ and leaves other namespaces alone.`
 	})
 	apply.Flags().BoolVar(&replace, "replace", false, "go ahead even if every running group of a namespace is deleted")
 	apply.Flags().BoolVar(&skipOwed, "skip-owed", false,
-		"then give up the windows that the rules of these namespaces owe")
+		"then skip the deferred evaluations of the rules in these namespaces")
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
 		external.addTo(action("check FILE...", "Check rule files, without a cluster", 1, many,
@@ -56,7 +56,7 @@ and leaves other namespaces alone.`
 		replayCommand(c),
 		historyCommand(c),
 		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
-		action("skip NAMESPACE [GROUP]", "Give up the windows that rules owe, so that their readers go on",
+		action("skip NAMESPACE [GROUP]", "Skip deferred evaluations, so that the rules that read their output go on",
 			1, 2, c.skipRules),
 	)
 	return cmd

@@ -44,7 +44,7 @@ func tenantCommand(c *invocation) *cobra.Command {
 	var discard bool
 	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, many,
 		func(args []string) error { return c.setTenant(args, discard) })
-	set.Flags().BoolVar(&discard, "discard", false, "with loss_accepted_until, give up the points that are set aside in the bucket and have not been restored")
+	set.Flags().BoolVar(&discard, "discard", false, "with loss_accepted_until, give up the samples that are set aside in the bucket and have not been restored")
 	set.Long = set.Short + "." + settingsHelp + strings.Join(tenant.SettingNames(), "\n  ")
 	set.Example = "  tidemark tenant set team-a max_series=5000000 partitions=32"
 	cmd.AddCommand(
