@@ -52,6 +52,7 @@ type conn struct {
 	// justAnswered says that it has not waited for its client since it last answered.
 	justAnswered atomic.Bool
 	answers      answers
+	delay        delay
 	// wholeSince is when the write that it serves had been read, or 0. readAhead counts the bytes read beyond that.
 	wholeSince, readAhead atomic.Int64
 
@@ -199,6 +200,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	n, err := h.file.Write(p[sent:])
 	c.charge(-cost)
 	c.stalled.Store(false)
+	c.delay.ended.Store(int64(c.listener.now())) // What has come meanwhile has waited for the client itself.
 	return sent + n, err
 }
 
@@ -264,7 +266,10 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		}
 		return true
 	}
-	c.cleared.Store(round)
+	if !c.owesRequest() {
+		c.noteNoRequest(false)
+		c.cleared.Store(round)
+	}
 	c.hasRead.Store(false)
 	c.justAnswered.Store(false)
 	return false
@@ -310,8 +315,11 @@ func (c *conn) evict() {
 }
 
 func (c *conn) Close() error {
-	if c.spoke.Load() && !c.asked.Swap(true) && c.listener.HungUp != nil {
-		c.listener.HungUp()
+	c.endDelay()
+	if c.spoke.Load() && !c.asked.Swap(true) {
+		if c.noteNoRequest(true); c.listener.HungUp != nil {
+			c.listener.HungUp()
+		}
 	}
 	c.closing.Store(true)
 	c.endTurn()

@@ -17,12 +17,12 @@ import (
 //
 // An address that tenants use is never throttled. It may be a load balancer's, and nothing tells their
 // connections from a stranger's before the handshake. So handshakes also take turns on half of the processors, which
-// leaves the rest to open connections, and CatchUp waits for them only so long. It then reports that senders may have
+// leaves the rest to open connections, and CatchUp waits for them only so long (delays.go). It then reports that senders may have
 // been missed. Heartbeats go on, and only the alerts that lack data wait. That goes for every tenant, even if
 // the slow handshakes are all from one address: until a handshake is done, nothing says whose it is.
 
 const (
-	// handshakePatience is how long CatchUp waits for the TLS connections that have not yet made a request.
+	// handshakePatience is how long CatchUp waits in a flood for the TLS connections that have not yet made a request.
 	handshakePatience = time.Second
 	// floodLasts is how long after its latest sign a flood is taken to go on. It spans CatchUp's next report.
 	floodLasts = 3 * handshakePatience
@@ -52,7 +52,7 @@ func (in *Listener) admitHandshake(c *conn) bool {
 	return false
 }
 
-// reportFlood says that the node cannot keep up with handshakes. Only CatchUp is ever the first to find that.
+// reportFlood says that the node cannot keep up with handshakes. The throttle is never the first to find that.
 func (in *Listener) reportFlood(how string) {
 	in.floodedUntil.Store(int64(in.now() + floodLasts))
 	in.Missed(how)
@@ -100,6 +100,7 @@ func (c *conn) takeTurn() bool {
 	in := c.listener
 	begun := c.hadTurn
 	c.hadTurn = true
+	c.beginDelay()
 	var expired <-chan time.Time
 	if !begun {
 		expired = time.After(time.Duration(c.since.Load()) + longestHandshakeWait - in.now())
@@ -113,6 +114,7 @@ func (c *conn) takeTurn() bool {
 
 // endTurn is called before anything that may wait for the client.
 func (c *conn) endTurn() {
+	c.endDelay()
 	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
 		c.listener.turns.give()
 	}

@@ -44,6 +44,11 @@ func (k *slowKey) Sign(random io.Reader, digest []byte, opts crypto.SignerOpts) 
 // serveFleet serves as a node does, with TLS unless key is nil. A request for /stuck is never answered.
 func serveFleet(t *testing.T, limits Limits, key *slowKey, stuck chan<- context.Context) *Listener {
 	in := listenWithin(t, limits)
+	serveFleetOn(t, in, key, stuck)
+	return in
+}
+
+func serveFleetOn(t *testing.T, in *Listener, key *slowKey, stuck chan<- context.Context) {
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		Identify(w, r, r.Host)
@@ -66,7 +71,6 @@ func serveFleet(t *testing.T, limits Limits, key *slowKey, stuck chan<- context.
 	}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
-	return in
 }
 
 // overBudget has more agents than the budget has room for come one after another, while a write is under way.

@@ -64,7 +64,7 @@ func (in *Listener) ServeHTTP2(server *h2.Server, secure *tls.Config) error {
 		if secure != nil {
 			accepted = tls.Server(accepted, secure)
 		}
-		return accepted, c.begin(context.Background(), secure != nil), multiplexed{c}
+		return accepted, c.begin(context.Background(), accepted), multiplexed{c}
 	})
 }
 

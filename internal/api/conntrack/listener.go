@@ -17,7 +17,8 @@
 //   - A connection is flagged before it takes bytes from the kernel. CatchUp waits for it until it comes back for more
 //     and finds none, or has read more than a write's headers take, or its request is marked as seen.
 //   - CatchUp waits for the node alone. No client can prolong it, by sending slowly, without pause, or without reading
-//     its answers. Requests for which the budget has no room are read at a least rate: see rousing.go.
+//     its answers. Requests for which the budget has no room are read at a least rate: see rousing.go. Only after
+//     the node has delayed a handshake does CatchUp wait for its client, and for half as long at most: see delays.go.
 //   - A connection has one unseen request at a time. http2.go sees to that for HTTP/2.
 package conntrack
 
@@ -50,7 +51,7 @@ const (
 type Listener struct {
 	*net.TCPListener
 	// Missed, if it is set before the first Accept, is told when senders may be failing unseen: the system has no
-	// room for a connection, the accept queue stays full, or TLS handshakes wait too long or are turned away.
+	// room for a connection, the accept queue stays full, or TLS handshakes are given up or turned away. See delays.go.
 	Missed func(how string)
 	// HungUp, if it is set before the first Accept, is told of each connection that ends after its client has sent something,
 	// such as the start of a handshake, and before its first request. CatchUp waits for that.
@@ -88,6 +89,8 @@ type Listener struct {
 	turns  *turns
 	// floodedUntil is the time until which wasteful addresses may be turned away.
 	floodedUntil atomic.Int64
+	// calmRounds is the constant of that name, except in tests.
+	calmRounds int
 
 	// listing keeps unlistResting out of the middle of unsettled.
 	listing sync.Mutex
@@ -117,7 +120,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(), hurry: wakeup.New(),
 		conns: map[*conn]struct{}{}, stirred: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
-		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2), limits.Handshakes),
+		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2), limits.Handshakes), calmRounds: calmRounds,
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -237,12 +240,12 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 	if !in.secure.Load() || in.Missed == nil {
 		return in.catchUpWithAll(ctx)
 	}
-	patient, cancel := context.WithTimeout(ctx, handshakePatience)
+	patient, cancel := in.patientWithHandshakes(ctx)
 	defer cancel()
 	if in.catchUpWithAll(patient) {
 		return true
 	}
-	if in.turns.waiting() == 0 {
+	if in.turns.waiting() == 0 || ctx.Err() != nil {
 		return in.catchUpWithAll(ctx) // Something else is slow.
 	}
 	in.reportFlood("TLS handshakes wait for processor time")
@@ -342,9 +345,11 @@ func behind(conns []*conn, round uint64) []*conn {
 			clogged := fds[i].Revents&unix.POLLOUT == 0
 			// A descriptor that has been replaced meanwhile may have been closed, or be another file's.
 			unsure := !polled || c.handle.Load() != handles[i]
-			isReading := (unsure || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round)
+			isReading := (unsure || (!clogged && (unread || c.hasRead.Load() || c.owesRequest()))) && !c.caughtUp(round)
 			if isReading || c.hasUnseenStream(round) {
 				kept = append(kept, c)
+			} else if !unread && !c.hasRead.Load() {
+				c.noteNoRequest(false)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"runtime"
@@ -16,8 +17,7 @@ type key struct{}
 func ConfigureServer(server *http.Server) {
 	server.DisableGeneralOptionsHandler = true
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
-		c := unwrap(accepted)
-		return c.begin(ctx, accepted != net.Conn(c))
+		return unwrap(accepted).begin(ctx, accepted)
 	}
 	notify := server.ConnState
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
@@ -62,9 +62,9 @@ func BeginWrite(accepted net.Conn, tenant string, headBytes int) (keepAlive bool
 // EndWrite precedes the answer.
 func EndWrite(accepted net.Conn) { unwrap(accepted).endRequest() }
 
-// begin returns the context of a new connection.
-func (c *conn) begin(ctx context.Context, secure bool) context.Context {
-	c.secure = secure
+// begin returns the context of a new connection. served is what the server reads from: c itself, or TLS on top of it.
+func (c *conn) begin(ctx context.Context, served net.Conn) context.Context {
+	c.delay.session, c.secure = served.(*tls.Conn)
 	c.handshaking.Store(c.secure)
 	c.listener.secure.Store(c.secure)
 	c.awaitRequest()
