@@ -36,7 +36,8 @@ const (
 	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
 	readyTimeout = 5 * second
 
-	unheard = "no partition records its heartbeats"
+	unheard    = "no partition records its heartbeats"
+	lainUnread = "requests have lain unread for seconds"
 
 	// missedEvery is how often senders that are turned away unidentified start a new epoch.
 	missedEvery = 3 * second
@@ -96,6 +97,8 @@ type Sender struct {
 	awake, stoodStill atomic.Int64
 	// glanced and unglanced are the same for Run's looks at the clock between heartbeats.
 	glanced, unglanced atomic.Int64
+	// unreadSince, unless it is zero, is when the last heartbeat began to wait for as long as a short pause, in monotonic time.
+	unreadSince atomic.Int64
 	// hungUpAt is when HungUp was last called, in monotonic time.
 	hungUpAt   atomic.Int64
 	lookalikes lookalikes
@@ -395,6 +398,8 @@ func (s *Sender) checkContinuity() {
 	if gap > leastPause && s.epoch != 0 {
 		s.pausedSince = cmp.Or(s.pausedSince, mono-gap)
 	}
+	unreadSince := s.unreadSince.Swap(0)
+	s.pausedSince = cmp.Or(s.pausedSince, unreadSince)
 	paused := max(s.unglanced.Swap(0), mono-s.glanced.Swap(mono))
 	isShort := gap <= shortPause || (gap <= shortPause+second && paused <= shortPause)
 	if longPause < gap && isShort {
@@ -417,6 +422,8 @@ func (s *Sender) checkContinuity() {
 	case s.time.step != 0 && s.time.step-oldStep > tolerance:
 		// Monotonic time stands still in a suspension, and the senders that it kept out return with points of the old time.
 		why = "its clock was stepped forwards, or its machine was suspended"
+	case unreadSince != 0:
+		why, resumes = lainUnread, s.epoch
 	}
 	if s.time.step != 0 && oldStep == 0 {
 		s.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(s.time.step)*time.Millisecond)

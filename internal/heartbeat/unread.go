@@ -73,9 +73,12 @@ func (s *Sender) catchUp(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
-	if s.mono()-began > longPause {
-		// So have its health checks, and a load balancer may have turned senders away.
-		s.Missed("requests have lain unread for seconds")
+	// Health checks have lain unread too, and a load balancer may have turned senders away. As for a pause of the same
+	// length, probes can tell that if it was short.
+	if took := s.mono() - began; took > shortPause {
+		s.Missed(lainUnread)
+	} else if took > longPause {
+		s.unreadSince.Store(began)
 	}
 	if !done && s.Ready() {
 		s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")

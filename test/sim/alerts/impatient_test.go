@@ -29,3 +29,19 @@ func TestStrangersThatHangUpDelayNoPage(t *testing.T) {
 		requireDeathPaged(t, w.teams[0].agents[2], "meanwhile", 20*sec)
 	})
 }
+
+// A node that is slow to read its requests is like one that pauses: probes show whether anybody has failed meanwhile.
+func TestANodeThatReadsNothingForFiveSecondsHoldsOnlyIfAClientHungUp(t *testing.T) {
+	eachOf(t, map[string]bool{"all wait": false, "one hangs up": true}, func(t *testing.T, hangsUp bool) {
+		playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+			l, impatient, within := w.nodes[0].life, w.teams[0].agents[1], 20*sec
+			l.starveFor(5800 * ms)
+			if hangsUp {
+				l.after(3*sec, l.sender.HungUp)
+				impatient.restUntil, within = w.Now+time.Minute, 115*sec
+				w.After(time.Minute, impatient.send)
+			}
+			requireDeathPaged(t, w.teams[0].agents[2], "meanwhile", within)
+		})
+	})
+}

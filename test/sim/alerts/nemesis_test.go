@@ -221,9 +221,8 @@ func pause(w *world) {
 
 func starve(w *world) {
 	w.victim("starvation", func(l *life) {
-		if !l.starved.Swap(true) {
-			l.starvedUntil = w.Now + w.aWhile()
-			l.after(l.starvedUntil-w.Now+ms, func() { l.starved.Store(false) })
+		if !l.starved.Load() {
+			l.starveFor(w.aWhile())
 		}
 	})
 }

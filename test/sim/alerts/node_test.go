@@ -280,6 +280,12 @@ func (l *life) catchUp(ctx context.Context) bool {
 	return read
 }
 
+func (l *life) starveFor(d time.Duration) {
+	l.starved.Store(true)
+	l.starvedUntil = l.w.Now + d
+	l.after(d+ms, func() { l.starved.Store(false) })
+}
+
 func (l *life) Now() time.Time                     { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
 func (l *life) Mono() time.Duration                { return time.Since(l.w.began) }
 func (l *life) Self() rpc.NodeID                   { return l.id }
