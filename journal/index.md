@@ -199,6 +199,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Series budgets by label](series-budgets.md) | current |
 | 2027-01-10 | [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md) | current |
 | 2027-01-10 | [How does a series of a large metric find the one that it replaces?](siblings-by-their-times.md) | current |
+| 2027-01-10 | [When has a slow node missed a sender?](slow-handshakes.md) | current |
 | 2027-01-10 | [What does a flood get, and what do dashboards keep?](spare-capacity.md) | current |
 | 2027-01-10 | [How is a large panel refreshed cheaply through any node?](standing-panels.md) | current |
 | 2027-01-10 | [The cost of a request](the-cost-of-a-request.md) | current |

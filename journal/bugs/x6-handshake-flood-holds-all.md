@@ -2,15 +2,15 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open** for floods that keep a handshake waiting for over a second. That takes more at once than the node signs in a second.
+**This bug is open** for floods that keep a handshake waiting for seconds. That takes more at once than the node signs in a second.
 
 ## Known issue
 
-With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data by three retry horizons, or four and a half without `--external-url`, and for as long as probes of that keep failing. At a node that is starved of processor time, 30 clients can be enough. Have a load balancer end TLS and limit each client's rate of connections.
+With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting than it signs in a second holds every tenant's alerts about missing data by three retry horizons, or four and a half without `--external-url`, and for as long as probes of that keep failing. At a node that is starved of processor time, fewer clients are enough. Have a load balancer end TLS and limit each client's rate of connections.
 
 ## How it shows
 
-[At full size](../twice-harborlight.md), on hosts that withheld up to half of a machine, ordinary senders brought it on three times in twelve minutes.
+[At full size](../twice-harborlight.md), on hosts that withheld up to half of a machine, ordinary senders brought it on three times in twelve minutes. [That is mended](../slow-handshakes.md): handshakes that are only slow, for up to 4 s, hold nobody. The rest of this page was written before.
 
 3,000 clients replayed handshakes from one address, and held a tenant at another: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time. The first case had one open connection with a `read` token, which spares an address from being throttled. Since the fix of [X17](x17-throttled-with-a-stranger.md), a stranger can do it too.
 
