@@ -120,7 +120,7 @@ func (l *lookalikes) machineOf(r *readRequest, id watermark.Identity, seed uint6
 	var room [sampledSeries]model.Labels
 	sample := sampleOf(r.batch, &room)
 	var all machineNames
-	for _, labels := range r.sampleSpecimens(sample) {
+	for _, labels := range r.sampleSpecimens() {
 		if names := machineNamesOf(labels); !all.add(&names) {
 			return watermark.SeveralHosts
 		}
@@ -206,9 +206,14 @@ func hasSeveralValues(specimens []model.Labels, label string) bool {
 func sampleOf(batch []model.Series, room *[sampledSeries]model.Labels) []model.Labels {
 	sample := room[:min(len(batch), sampledSeries)]
 	for i := range sample {
-		sample[i] = batch[i*(len(batch)-1)/max(len(sample)-1, 1)].Labels
+		sample[i] = sampled(batch, i).Labels
 	}
 	return sample
+}
+
+// sampled returns the ith series of sampleOf.
+func sampled(batch []model.Series, i int) *model.Series {
+	return &batch[i*(len(batch)-1)/max(min(len(batch), sampledSeries)-1, 1)]
 }
 
 // comesFromElsewhere reports whether a source's last request had another target, and came from another address. Labels

@@ -78,11 +78,11 @@ func (v *survey) address() uint16 { return uint16(v.origin) }
 
 // read goes by the sample. It reads all of an origin's series once a minute, since a scraper may have a few of its hosts'
 // among many of its own, and whenever a machine has moved.
-func (v *survey) read(sample []model.Labels, r *readRequest) {
+func (v *survey) read(r *readRequest) {
 	stamp := uint32(v.minute) + 1
 	isDue := v.hints.replace(v.origin, stamp) != stamp
 	if !isDue {
-		for _, labels := range r.sampleSpecimens(sample) {
+		for _, labels := range r.sampleSpecimens() {
 			v.add(labels)
 		}
 	}

@@ -92,7 +92,7 @@ func (s *sites) of(e entrance, address string, r *readRequest, now int64) (sourc
 		}
 	}
 	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
-	v.read(sample, r)
+	v.read(r)
 	if !isPlace && v.showsLoneHost(sample, r) {
 		return e.source, nil
 	}

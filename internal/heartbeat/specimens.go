@@ -83,12 +83,32 @@ type origin struct {
 	// metric is the last series', which is of that kind.
 	metric []byte
 	kind   metricKind
+	// number is the last series' model.Series.Origin.
+	number uint32
 }
 
 // An originLabel is the first size bytes of tail, which is the end of some series' encoding.
 type originLabel struct {
 	tail []byte
 	size int
+}
+
+// readSeries is read, but takes the decoder's word that a series is from the same place.
+func (o *origin) readSeries(s *model.Series) (kind metricKind, same bool) {
+	if s.Origin != 0 && s.Origin == o.number {
+		if name, value, _ := labelAt(s.Labels, 0); string(name) == model.MetricName {
+			return o.kindOf(value), true
+		}
+	}
+	o.number = s.Origin
+	return o.read(s.Labels)
+}
+
+func (o *origin) kindOf(metric []byte) metricKind {
+	if !bytes.Equal(metric, o.metric) {
+		o.metric, o.kind = metric, kindOf(metric)
+	}
+	return o.kind
 }
 
 // read takes the next series, and reports whether it is from the same place as the last.
@@ -108,10 +128,7 @@ func (o *origin) read(labels model.Labels) (kind metricKind, same bool) {
 		}
 		name, value, end := labelAt(labels, at)
 		if string(name) == model.MetricName {
-			if !bytes.Equal(value, o.metric) {
-				o.metric, o.kind = value, kindOf(value)
-			}
-			kind = o.kind
+			kind = o.kindOf(value)
 		} else if isOriginLabel(name) {
 			if n == maxOriginLabels {
 				*o = origin{n: -1}
@@ -137,12 +154,13 @@ func labelAt(labels model.Labels, at int) (name, value []byte, end int) {
 }
 
 // appendSpecimens appends those of n series that stand for all.
-func appendSpecimens(specimens []model.Labels, n int, labelsAt func(int) model.Labels) []model.Labels {
+func appendSpecimens(specimens []model.Labels, n int, seriesAt func(int) *model.Series) []model.Labels {
 	var o origin
 	var seen uint32
 	for i := range n {
-		labels := labelsAt(i)
-		kind, same := o.read(labels)
+		s := seriesAt(i)
+		labels := s.Labels
+		kind, same := o.readSeries(s)
 		if !same {
 			seen = 0
 		}
@@ -176,16 +194,16 @@ type readRequest struct {
 	room            [2][sampledSeries]model.Labels
 }
 
-func (r *readRequest) sampleSpecimens(sample []model.Labels) []model.Labels {
+func (r *readRequest) sampleSpecimens() []model.Labels {
 	if r.ofSample == nil {
-		r.ofSample = appendSpecimens(r.room[1][:0], len(sample), func(i int) model.Labels { return sample[i] })
+		r.ofSample = appendSpecimens(r.room[1][:0], min(len(r.batch), sampledSeries), func(i int) *model.Series { return sampled(r.batch, i) })
 	}
 	return r.ofSample
 }
 
 func (r *readRequest) specimens() []model.Labels {
 	if r.ofAll == nil {
-		r.ofAll = appendSpecimens(r.room[0][:0], len(r.batch), func(i int) model.Labels { return r.batch[i].Labels })
+		r.ofAll = appendSpecimens(r.room[0][:0], len(r.batch), func(i int) *model.Series { return &r.batch[i] })
 	}
 	return r.ofAll
 }

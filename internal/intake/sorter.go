@@ -60,8 +60,9 @@ func (s *sorter) sortWithVariants(hasher model.Hasher, layout tenant.Layout, bat
 		s.arrange(s.cuts)
 		return
 	}
+	ids := model.RequestHasher{Hasher: hasher}
 	for i := range batch {
-		id := hasher.ID(batch[i].Labels)
+		id := ids.IDOf(&batch[i])
 		s.pieces = append(s.pieces, piece{id: id, partition: layout.Route(id, 0)})
 	}
 	for i := 0; attached && i < len(batch); i++ {

@@ -85,8 +85,37 @@ func NewHasher(seed uint64, tenant string) Hasher {
 
 // ID hashes a label set.
 func (h Hasher) ID(l Labels) SeriesID {
+	id, _ := h.id(l)
+	return id
+}
+
+// A RequestHasher gives the IDs of one request's series. It reads the labels of the first with each Origin, and only
+// hashes those of the series that follow it.
+type RequestHasher struct {
+	Hasher
+	origin uint32
+	// bits are those of ofOrigin in the high word of that first series.
+	bits, ofOrigin uint64
+}
+
+// IDOf returns the ID of a series' labels.
+func (h *RequestHasher) IDOf(s *Series) (id SeriesID) {
+	if s.Origin != 0 && s.Origin == h.origin {
+		sum := xxh3.Hash128Seed(s.Labels, h.seed)
+		return SeriesID{Hi: sum.Hi&^h.ofOrigin | h.bits, Lo: sum.Lo}
+	}
+	id, h.ofOrigin = h.id(s.Labels)
+	if h.origin, h.bits = s.Origin, id.Hi&h.ofOrigin; id.IsHalf() {
+		h.origin = 0 // Its hash is not of all its labels.
+	}
+	return id
+}
+
+// id also says which bits of the high word follow from the origin's labels alone, unless the series is a half.
+func (h Hasher) id(l Labels) (id SeriesID, ofOrigin uint64) {
 	sum := xxh3.Hash128Seed(l, h.seed)
-	id := SeriesID{Hi: sum.Hi &^ (halfBit | deltaBit), Lo: sum.Lo}
+	ofOrigin = halfBit | deltaBit
+	id = SeriesID{Hi: sum.Hi &^ ofOrigin, Lo: sum.Lo}
 	target := h.seed
 	// This runs for every point. Next would take longer than the hashes, so it is left for the labels that are long.
 	for at := 0; at < len(l); {
@@ -106,7 +135,7 @@ func (h Hasher) ID(l Labels) SeriesID {
 		switch string(name) {
 		case hostLabel, instanceLabel, podLabel:
 			target = xxh3.HashSeed(value, target)
-			id.Hi = id.Hi&^targetBits | target&targetBits
+			id.Hi, ofOrigin = id.Hi&^targetBits|target&targetBits, ofOrigin|targetBits
 		case TemporalityLabel:
 			if string(value) == Delta {
 				id.Hi |= deltaBit
@@ -117,5 +146,5 @@ func (h Hasher) ID(l Labels) SeriesID {
 			id.Lo ^= id.scrambledRank()
 		}
 	}
-	return id
+	return id, ofOrigin
 }

@@ -127,7 +127,7 @@ type Builder struct {
 
 // shortcuts is the memory of the quick ways through ordinary requests.
 type shortcuts struct {
-	pattern    pattern
+	plain      labelCopier
 	shared     sharedLabels
 	transcoded []byte
 	// plainSymbols says which of the symbols are.
@@ -197,6 +197,7 @@ func (b *Builder) Reset(rules Rules) {
 		labels: b.labels, points: b.points, histograms: b.histograms, data: b.data,
 		open: b.open, symbols: b.symbols[:0], shortcuts: b.shortcuts,
 	}
+	b.plain.reset(&rules)
 }
 
 // Buffers is the memory that a Builder reuses from one request to the next.

@@ -69,7 +69,6 @@ func (b *Builder) endPart() {
 		b.err = errUnwanted
 	}
 	b.emptySeries()
-	b.pattern.labels = b.pattern.labels[:0] // It points into the labels that are gone.
 	b.scratch = scratch
 }
 

@@ -15,7 +15,6 @@ import (
 
 // RemoteWrite1 is the Decoder of Prometheus remote write 1.0: prometheus.WriteRequest.
 func RemoteWrite1(body []byte, b *Builder) error {
-	b.pattern.labels = b.pattern.labels[:0] // It points into an earlier body.
 	f := fields{rest: body}
 	for f.next() {
 		switch f.tag {

@@ -2,8 +2,10 @@ package decode
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -19,9 +21,9 @@ func plainSeries1(message []byte, b *Builder) bool {
 	if len(message) > maxPlainSeriesBytes || !b.fits(len(message)) {
 		return false
 	}
-	b.growLabels(len(message))
+	b.growLabels(len(message) + window)
 	start := len(b.labels)
-	read, written := b.pattern.read(b.labels[start:cap(b.labels)], message, &b.rules)
+	read, written := b.plain.copy(b.labels[start:cap(b.labels)], message)
 	message = message[read:]
 	if written == 0 || len(message) < 2 || message[0] != 2<<3|wireBytes || int(message[1]) != len(message)-2 {
 		return false
@@ -31,107 +33,115 @@ func plainSeries1(message []byte, b *Builder) bool {
 		return false
 	}
 	b.keepPlain(b.labels[:start+written], point)
+	b.Series[len(b.Series)-1].Origin = b.plain.number
 	b.cut()
 	return true
 }
 
-// A pattern is the labels of an earlier series of the request, which were plain and valid. Most labels of a series are
-// its target's, and lie in a few runs between its own. A run that has the same bytes as in the pattern need not be
-// parsed or checked again, and is copied in one piece.
-type pattern struct {
-	// in is as the labels were sent, and out as in model.Labels.
-	in, out []byte
-	// labels has one more element than there are labels, which marks their end.
-	labels []patternLabel
-	metric int // the position of the metric's name
-	// parsed counts the labels that were in no run, since the pattern was chosen.
-	parsed int
-}
-
-type patternLabel struct {
-	// key is the first eight bytes that were sent, which have its lengths and the beginning of its name.
-	key     uint64
-	name    []byte
-	in, out int // where it begins
-	// runEnd is the label before which a run from this one ends. It falls whenever a series differs sooner.
-	runEnd int
+// A labelCopier turns the labels of plain series into model.Labels, and numbers their origins.
+//
+// A label is about 25 bytes, for which a call to copy or compare costs more than the work, and branches by its length
+// unpredictably. So a short label is moved in pieces of a fixed size, whatever lies behind it, and the next overwrites the excess.
+type labelCopier struct {
+	mostLabels, mostBytes int
+	// replica counts among the labels of an origin, since it becomes the model.HalfLabel.
+	replica model.NamePrefix
+	// origin has the labels that make the origin with that number, as they were sent. next is room for those of the open series.
+	origin, next []byte
+	number       uint32
+	padded       []byte
 }
 
 const (
 	// The shortest label is its tag and length, and a tag, a length and one byte for its name and for its value.
 	minLabelBytes = 8
-	// A label is looked for among the next lookAhead labels of the pattern.
-	lookAhead = 4
-	// A series becomes the pattern once patternLasts times its labels have been parsed. That happens soon after the
-	// target has changed, and costs little if it never helps.
-	patternLasts = 5
+	// A short label's name and value each fit in so many bytes with their lengths.
+	shortName, shortValue = 32, 48
+	// window is how much is read, and written, from the start of any label on.
+	window = 96
 )
 
-// read copies the labels with which a TimeSeries begins to out, as model.Labels. It writes none unless all are plain and valid.
-func (p *pattern) read(out, in []byte, rules *Rules) (read, written int) {
-	var previous []byte
-	count, next, named := 0, 0, false
-	for read+minLabelBytes <= len(in) && in[read] == 1<<3|wireBytes {
-		var first, last []byte
-		if from := p.findRun(in[read:], next); from >= 0 {
-			begin := &p.labels[from]
-			next = begin.runEnd
-			end := &p.labels[next]
-			first, last = begin.name, p.labels[next-1].name
-			read += end.in - begin.in
-			written += copy(out[written:], p.out[begin.out:end.out])
-			count, named = count+next-from, named || (from <= p.metric && p.metric < next)
+func (c *labelCopier) reset(rules *Rules) {
+	c.mostLabels, c.mostBytes = cmp.Or(rules.MaxLabels, maxPairs), cmp.Or(rules.MaxLabelBytes, maxPlainSeriesBytes)
+	c.replica, c.origin, c.number = model.PrefixOfName(rules.ReplicaLabel), c.origin[:0], 1
+}
+
+// copy takes the labels with which a TimeSeries begins. It writes none unless all are plain and valid. out must be a
+// window longer than the message.
+func (c *labelCopier) copy(out, message []byte) (read, written int) {
+	const metricName = model.NamePrefix(0x5f5f6e616d655f5f)
+	in := c.pad(message)
+	origin := slices.Grow(c.next[:0], len(in))[:len(in)]
+	var previous model.NamePrefix
+	var previousAt, originBytes, count, unchecked int
+	named := false
+	for read+minLabelBytes <= len(message) && in[read] == 1<<3|wireBytes {
+		from, to := (*[window]byte)(in[read:]), (*[window]byte)(out[written:])
+		at, start := read, written
+		size, name := int(from[1]), int(from[3]%shortName)
+		value := int(from[5+name])
+		isShort := binary.LittleEndian.Uint16(from[2:]) == uint16(name)<<8|1<<3|wireBytes && from[4+name] == 2<<3|wireBytes &&
+			size == name+value+4 && name > 0 && uint(value-1) < shortValue-1
+		var prefix model.NamePrefix
+		if isShort {
+			prefix = prefixOf(from[4:], name)
+			move16(to[:], from[3:])
+			move16(to[16:], from[19:])
+			move16(to[1+name:], from[5+name:])
+			move16(to[17+name:], from[21+name:])
+			move16(to[33+name:], from[37+name:])
+			read, written = read+size+2, written+size-2
 		} else {
-			name, size, n := plainLabel(out[written:], in[read:])
-			if n == 0 || (rules.MaxLabelBytes > 0 && size > rules.MaxLabelBytes) {
+			text, sent, n := plainLabel(out[written:], message[read:])
+			if n == 0 || !ascii(out[unchecked:written]) { // The length of a long value is no ASCII.
 				return 0, 0
 			}
-			first, last = name, name
-			read, written = read+size, written+n
-			count, named = count+1, named || string(name) == model.MetricName
-			p.parsed++
+			prefix, name = prefixOf(to[1:], len(text)), len(text)
+			read, written, unchecked = read+sent, written+n, written+n
 		}
-		if previous != nil && compareNames(previous, first) >= 0 {
+		if read-at > c.mostBytes || (prefix <= previous && count > 0 && bytes.Compare(nameAt(out, previousAt), nameAt(out, start)) >= 0) {
 			return 0, 0
 		}
-		previous = last
+		if prefix.MayNameOrigin() || prefix == c.replica {
+			if kept := (*[window]byte)(origin[originBytes:]); read-at <= 48 {
+				move16(kept[:], from[:])
+				move16(kept[16:], from[16:])
+				move16(kept[32:], from[32:])
+			} else {
+				copy(origin[originBytes:], in[at:read])
+			}
+			originBytes += read - at
+		}
+		previous, previousAt, count = prefix, start, count+1
+		named = named || (prefix == metricName && name == len(model.MetricName))
 	}
-	if !named || (rules.MaxLabels > 0 && count > rules.MaxLabels) {
+	if !named || read > len(message) || count > c.mostLabels || !ascii(out[unchecked:written]) {
 		return 0, 0
 	}
-	if len(p.labels) == 0 || p.parsed > patternLasts*count {
-		p.choose(in[:read], out[:written], count)
+	if c.next = origin[:originBytes]; !bytes.Equal(c.next, c.origin) {
+		c.origin, c.next, c.number = c.next, c.origin, c.number+1
 	}
 	return read, written
 }
 
-// findRun returns the label, from next on, with whose run in begins, or -1.
-func (p *pattern) findRun(in []byte, next int) int {
-	key := binary.LittleEndian.Uint64(in)
-	for i := next; i < min(next+lookAhead, len(p.labels)); i++ {
-		for l := &p.labels[i]; l.key == key && l.runEnd > i; l.runEnd-- {
-			if bytes.HasPrefix(in, p.in[l.in:p.labels[l.runEnd].in]) {
-				return i
-			}
-		}
+// pad returns a message with a window of any bytes after it. Only the last of a body has to be copied for that.
+func (c *labelCopier) pad(message []byte) []byte {
+	if cap(message) < len(message)+window {
+		c.padded = append(slices.Grow(c.padded[:0], len(message)+window), message...)
+		message = c.padded
 	}
-	return -1
+	return message[:len(message)+window]
 }
 
-// choose makes the pattern from labels that have just been read.
-func (p *pattern) choose(in []byte, out model.Labels, count int) {
-	p.in, p.out, p.labels, p.parsed = in, append(p.out[:0], out...), p.labels[:0], 0
-	rest, read := model.Labels(p.out), 0
-	for i := range count {
-		l := patternLabel{key: binary.LittleEndian.Uint64(in[read:]), in: read, out: len(out) - len(rest), runEnd: count}
-		if l.name, _, rest, _ = rest.Next(); string(l.name) == model.MetricName {
-			p.metric = i
-		}
-		size, at := shortLength(in, read+1)
-		p.labels, read = append(p.labels, l), at+size
-	}
-	p.labels = append(p.labels, patternLabel{in: len(in), out: len(out)})
+func move16(to, from []byte) { *(*[16]byte)(to) = *(*[16]byte)(from) }
+
+// prefixOf returns the prefix of a name of so many bytes, with which text begins.
+func prefixOf(text []byte, length int) model.NamePrefix {
+	beyond := uint(8-min(length, 8)) * 8 & 63
+	return model.NamePrefix(binary.BigEndian.Uint64(text) >> beyond << beyond)
 }
+
+func nameAt(labels []byte, at int) []byte { return labels[at+1:][:labels[at]] }
 
 // plainLabel copies the label with which in begins to out. It writes nothing unless that is plain.
 func plainLabel(out, in []byte) (name []byte, read, written int) {
