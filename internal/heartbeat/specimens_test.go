@@ -3,6 +3,8 @@ package heartbeat
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +53,48 @@ func TestSpecimensSayAllThatTheirRequestDoes(t *testing.T) {
 		}
 	}
 	require.Greater(t, passedOver, 5000)
+}
+
+func TestNumberedOriginsChangeNoSpecimen(t *testing.T) {
+	metrics := strings.Fields("up go nginx_x probe_x node_load1 node_x windows_os_x container_x")
+	own := []string{"", "A=1", "le=1", "name=a", "container_name=b"}
+	origins := []string{"", "host=a job=b", "host=b job=b", "host=a job=b pod=c", "instance=a site=x"}
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		var plain, numbered readRequest
+		origin := 0
+		for range 60 {
+			if random.IntN(8) == 0 {
+				origin = random.IntN(len(origins))
+			}
+			s := parseRequest(strings.Join([]string{metrics[random.IntN(len(metrics))], own[random.IntN(len(own))], origins[origin]}, " "))[0]
+			plain.batch = append(plain.batch, s)
+			if random.IntN(10) > 0 {
+				s.Origin = uint32(1 + origin)
+			}
+			numbered.batch = append(numbered.batch, s)
+		}
+		require.Equal(t, plain.specimens(), numbered.specimens())
+		require.Equal(t, plain.sampleSpecimens(), numbered.sampleSpecimens())
+	}
+}
+
+// A switch cannot list its cases, so this tries every word that the package has in quotes.
+func TestDecodersKnowEveryLabelOfAnOrigin(t *testing.T) {
+	files, err := filepath.Glob("*.go")
+	require.NoError(t, err)
+	found := map[string]bool{}
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		require.NoError(t, err)
+		for word := range strings.SplitSeq(string(source), `"`) {
+			if isOriginLabel([]byte(word)) {
+				found[word] = true
+				require.True(t, model.OriginPrefixes.MayHave(model.PrefixOfName(word)), "add %s to model/origin.go", word)
+			}
+		}
+	}
+	require.Greater(t, len(found), 25)
 }
 
 func TestEachSystemExportersPrefixHasItsKind(t *testing.T) {

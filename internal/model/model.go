@@ -24,8 +24,8 @@ type Series struct {
 	Labels     Labels
 	Points     []Point
 	Histograms []Histogram
-	// Origin is 0 unless a decoder has numbered it. Series of one request with the same number agree in every label that
-	// MayNameOrigin. Nothing may depend on it but the time that it takes to read them.
+	// Origin is 0 unless a decoder has numbered it. Series of one request with the same number agree in every label of
+	// OriginPrefixes. Nothing may depend on it but the time that it takes to read them.
 	Origin uint32
 }
 

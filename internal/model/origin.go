@@ -21,20 +21,25 @@ func PrefixOfName(name string) (p NamePrefix) {
 	return p
 }
 
-const prefixHashBits = 15
+// A PrefixSet has a bit for each hash of a NamePrefix. So it may seem to have one that was not added, but rarely does.
+type PrefixSet [1 << PrefixHashBits / 64]uint64
 
-func (p NamePrefix) hash() uint64 { return uint64(p) * 0x9e3779b97f4a7c15 >> (64 - prefixHashBits) }
+// A prefix's hash is the top PrefixHashBits of its product with PrefixHashFactor.
+const (
+	PrefixHashBits   = 14
+	PrefixHashFactor = 0x9e3779b97f4a7c15
+)
 
-var originPrefixes = func() (set [1 << prefixHashBits / 64]uint64) {
+func (p NamePrefix) hash() uint64 { return uint64(p) * PrefixHashFactor >> (64 - PrefixHashBits) }
+
+// MayHave is true for every prefix in the set.
+func (s *PrefixSet) MayHave(p NamePrefix) bool { return s[p.hash()/64]>>(p.hash()%64)&1 != 0 }
+
+// OriginPrefixes has the labels that say where a series is from. See Series.Origin. It must not be changed.
+var OriginPrefixes = func() (set PrefixSet) {
 	for _, name := range originLabels {
 		hash := PrefixOfName(name).hash()
 		set[hash/64] |= 1 << (hash % 64)
 	}
 	return set
 }()
-
-// MayNameOrigin is true for every label that says where a series is from, and for few others. See Series.Origin.
-func (p NamePrefix) MayNameOrigin() bool {
-	hash := p.hash()
-	return originPrefixes[hash/64]>>(hash%64)&1 != 0
-}

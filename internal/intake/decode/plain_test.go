@@ -31,7 +31,9 @@ func tryShortcut(t *testing.T, message []byte) (taken bool) {
 	var got, want Builder
 	require.NoError(t, got.Decode(func(_ []byte, b *Builder) error {
 		require.NoError(t, timeSeries1(other, b))
-		taken = plainSeries1(message, b)
+		if taken = plainSeries1(message, b); taken {
+			b.Series[1].Origin = 0
+		}
 		return timeSeries1(other, b)
 	}, nil, rules))
 	require.NoError(t, want.Decode(func(_ []byte, b *Builder) error {

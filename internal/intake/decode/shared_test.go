@@ -137,6 +137,7 @@ func outcome(b *Builder, decoder Decoder, body []byte, rules Rules) string {
 	var points, histograms int
 	for err := b.Decode(decoder, body, rules); err == nil; err = b.NextPart() {
 		for _, s := range b.Series {
+			s.Origin = 0 // Only a shortcut numbers it.
 			series = fmt.Appendln(series, s)
 		}
 		for _, e := range b.Exemplars {
