@@ -114,7 +114,6 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 	j := in.jobs.get(expected)
 	j.prefetch()
 	j.permit = permit
-	in.borrowWorkspace(j, expected)
 	j.open(in.memory.Writes, r)
 	// Other requests may have used up the tenant's rate while this one waited.
 	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {

@@ -45,6 +45,10 @@ func (in *Intake) decompress(ctx context.Context, body *decode.Body, j *job, r *
 	}
 	defer decoding.End()
 	expected := body.Expected(r.Encoding)
+	// Thousands may wait for a processor. If each had a workspace meanwhile, the pool would keep as many, all of them cold.
+	if j.workspace == nil {
+		in.borrowWorkspace(j, expected)
+	}
 	// Few decompress at a time, so all but large requests share a pool. A buffer that outgrew the pool of its request's
 	// expected size would be lost to the next such request.
 	const shared = 1 << 20

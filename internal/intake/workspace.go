@@ -79,7 +79,6 @@ func (s *shedder) restore(ctx context.Context) error {
 	if j.workspace != nil {
 		return nil
 	}
-	in.borrowWorkspace(j, j.kept.body.Expected(r.Encoding))
 	err := in.decompress(ctx, &j.kept.body, j, r, r.deadline-in.clock.Mono(), func(plain []byte) error {
 		j.base = len(plain)
 		defer func() { j.base = 0 }()
