@@ -96,7 +96,7 @@ The first copy, of about three minutes of points, took 80 s. **Catching up after
 ## What is left
 
 - **Moving a tenant is not built.** Following and promoting a tenant while both clusters are up comes close: the old one yields within a second, and the gap is filled about 15 s later. A move would yield first and promote last, so that there is no gap and no second page, and the old cluster would have to pass on writes and queries.
-- What rules record from the gap is not evaluated again once that is filled. Answers are marked, by the rules as they are now.
+- What rules record from the gap is not evaluated again once that is filled. Answers are marked, [also once the rule has gone](bugs/w1200-a-deleted-rules-records-lose-a-promotions-mark.md).
 - A yield does not bind the old cluster's nodes that are cut off from its catalog.
 - A first cluster that has gone back without a deletion is not noticed, and the standby has more than it. One that has lost a deletion [is](bugs/w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md).
 - No test in CI promotes with a real Alertmanager, and none has run on more than one machine.

@@ -33,7 +33,7 @@ func (r *read) mayLackCopies() bool {
 
 // noteUncopied must precede the scan, since the copy goes on meanwhile.
 func (r *read) noteUncopied(task *scan.Task) {
-	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.Region.Handover.At != 0 {
+	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.MarksRecords() {
 		r.noteRecordsOfGap(task)
 	}
 	if !r.mayLackCopies() {
@@ -84,22 +84,22 @@ func (r *read) noteGap(task *scan.Task, copied tenant.Copied, isBeyond bool) {
 // metric, as that of a listing, is only warned.
 func (r *read) noteRecordsOfGap(task *scan.Task) {
 	handover := r.tenant.Handover()
-	if task.MaxT <= handover.From || r.tenant.Settings.AcceptsLoss(handover.At) {
+	if task.MaxT <= handover.From {
 		return
 	}
 	names := regex.CompileSmall(slices.DeleteFunc(slices.Clone(task.Matchers), func(m *labels.Matcher) bool { return m.Name != model.MetricName }))
-	found := ""
+	found, isFound := "", false
 	for metric, reach := range r.cfg.Recorded(r.id) {
-		rulesOut := func(m *labels.Matcher) bool { return !m.Matches(metric) }
-		if task.MinT <= handover.To+reach.Milliseconds() && (found == "" || metric < found) && !slices.ContainsFunc(names, rulesOut) {
-			found = metric
+		rulesOut := func(m *labels.Matcher) bool { return metric != "" && !m.Matches(metric) }
+		if task.MinT <= handover.To+reach.Milliseconds() && (!isFound || metric < found) && !slices.ContainsFunc(names, rulesOut) {
+			found, isFound = metric, true
 		}
 	}
-	if found == "" {
+	if !isFound {
 		return
 	}
 	text := fmt.Sprintf("rules may have recorded %s without some points around the promotion at %s; "+
-		"an administrator ends this mark by setting loss_accepted_until=%d", found, dateOf(handover.At), handover.At/1000)
+		"an administrator ends this mark by setting loss_accepted_until=%d", cmp.Or(found, "any metric"), dateOf(handover.At), handover.At/1000)
 	if len(names) > 0 {
 		r.shortRecords = "incomplete: " + text
 	} else {

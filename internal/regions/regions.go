@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -53,6 +54,7 @@ type Config struct {
 	Write      func(context.Context, *tenant.Tenant, []model.Series) error
 	Delete     func(context.Context, shard.Deletion) error
 	Dashboards *dashboard.Service
+	Records    *Records
 
 	Clock   clock.Clock
 	Logger  *slog.Logger
@@ -205,4 +207,6 @@ type yieldRequest struct {
 // A yieldAnswer has the partitions of each tenant that has yielded. The others have been deleted, or promoted again.
 type yieldAnswer struct {
 	Partitions map[string][]model.Partition `json:"partitions"`
+	// Recorded is as in catalog.RegionChange, for the rules that the promoted tenants may not have copied.
+	Recorded map[string]map[string]time.Duration `json:"recorded,omitempty"`
 }

@@ -302,10 +302,13 @@ func (s *Source) Yield(ctx context.Context, body []byte) ([]byte, error) {
 	if err := c.ChangeRegions(ctx, catalog.RegionChange{Peer: r.From, Yield: r.Tenants}); err != nil {
 		return nil, err
 	}
-	answer := yieldAnswer{Partitions: map[string][]model.Partition{}}
+	answer := yieldAnswer{Partitions: map[string][]model.Partition{}, Recorded: map[string]map[string]time.Duration{}}
 	for _, y := range r.Tenants {
 		if t, ok := c.Tenant(y.Tenant); ok && t.Generation == y.Generation && t.Region.Standby {
 			answer.Partitions[t.ID] = s.partitionsOf(t)
+			if reaches := s.cfg.Records.editedSince(t.ID, y.Copied.AsOf); len(reaches) > 0 {
+				answer.Recorded[t.ID] = reaches
+			}
 		}
 	}
 	s.cfg.Logger.Warn("tenants have been promoted in another cluster, and are standbys here from now on", "tenants", len(answer.Partitions))

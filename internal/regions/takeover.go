@@ -60,6 +60,9 @@ func (p *peer) askToYield(ctx context.Context, promoted []*tenant.Tenant) (map[s
 	}
 	var answer yieldAnswer
 	_, err := p.ask(ctx, YieldPath, answerPatience, request, &answer)
+	if err == nil && len(answer.Recorded) > 0 {
+		err = p.change(ctx, catalog.RegionChange{Recorded: answer.Recorded})
+	}
 	return answer.Partitions, err
 }
 

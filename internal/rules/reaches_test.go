@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -17,5 +16,18 @@ func TestARecordReachesBackThroughTheRecordsThatItReads(t *testing.T) {
 	require.Equal(t, map[string]time.Duration{
 		"hourly": time.Hour + lookback, "daily": 25*time.Hour + 2*lookback, "picked": 61*time.Minute + 2*lookback,
 		"total": longestReach, "pinned": longestReach,
-	}, Reaches(slices.Values([]*Group{g})))
+	}, Reaches([]Sources{g.Sources()}, nil))
+}
+
+func TestARecordReachesAsFarAsItsFormerRulesDid(t *testing.T) {
+	before, err := Parse([]byte(`{name: g, rules: [{record: gone, expr: "a"}, {record: shortened, expr: "rate(a[1h])"},
+		{record: reader, expr: "shortened"}, {alert: A, expr: "a"}]}`))
+	require.NoError(t, err)
+	after, err := Parse([]byte(`{name: g, rules: [{record: shortened, expr: "rate(a[1m])"}, {record: reader, expr: "shortened"}, {record: late, expr: "gone"}]}`))
+	require.NoError(t, err)
+	require.Equal(t, []string{"ALERTS", "ALERTS_FOR_STATE", "gone", "shortened"}, before.ChangedBy(after))
+	require.Equal(t, map[string]time.Duration{
+		"gone": time.Minute, "late": time.Minute + lookback, "shortened": time.Hour, "reader": time.Hour + lookback,
+	}, Reaches([]Sources{after.Sources()}, map[string]time.Duration{"gone": time.Minute, "shortened": time.Hour}))
+	require.Equal(t, time.Hour+lookback, Reaches([]Sources{after.Sources()}, map[string]time.Duration{"": time.Hour})["late"])
 }

@@ -11,17 +11,19 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/regions"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
 func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Watermarks, metadataService *metadata.Service) *query.Engine {
+	n.records = regions.NewRecords(n.catalog)
 	engine := query.New(query.Config{
 		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics, Network: n.network,
 		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
-		Recorded:        n.watchReaches(),
+		Recorded:        n.records.Reaches,
 		Copies:          n.catalog,
 		Exemplars:       n.exemplars,
 		SureTime:        n.sureTime,

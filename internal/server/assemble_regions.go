@@ -1,9 +1,7 @@
 package server
 
 import (
-	"slices"
-	"sync"
-	"time"
+	"context"
 
 	"github.com/harborlight/tidemark/internal/api/regionapi"
 	"github.com/harborlight/tidemark/internal/budget"
@@ -11,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/regions"
-	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -20,7 +17,7 @@ func (n *node) assembleRegions(store *shard.Store, writer *intake.Writer, dashbo
 	cfg := regions.Config{
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Store: store, CatchUp: n.catchUpWith,
 		TapBytes: budget.Store.Of(n.cfg.MemoryBytes) / 2,
-		Write:    writer.Copy, Delete: n.deleter.DeleteSeries, Dashboards: dashboards,
+		Write:    writer.Copy, Delete: n.deleter.DeleteSeries, Dashboards: dashboards, Records: n.records,
 		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}
 	source, follower := regions.NewSource(cfg), regions.NewFollower(cfg)
@@ -30,35 +27,22 @@ func (n *node) assembleRegions(store *shard.Store, writer *intake.Writer, dashbo
 	n.routes = append(n.routes, regionapi.Routes(source, follower)...)
 }
 
-// watchReaches returns query.Config.Recorded. It parses a tenant's groups once for each edit.
-func (n *node) watchReaches() func(id string) map[string]time.Duration {
-	type parsed struct {
-		revisions []uint64
-		reaches   func() map[string]time.Duration
-	}
-	var known sync.Map
-	return func(id string) map[string]time.Duration {
-		sources := n.catalog.RuleGroups(id)
-		revisions := make([]uint64, len(sources))
-		for i, g := range sources {
-			revisions[i] = g.Revision
-		}
-		if last, ok := known.Load(id); ok && slices.Equal(last.(parsed).revisions, revisions) {
-			return last.(parsed).reaches()
-		}
-		fresh := parsed{revisions, sync.OnceValue(func() map[string]time.Duration { return reachesOf(sources) })}
-		known.Store(id, fresh)
-		return fresh.reaches()
-	}
+// ruleCatalog is the catalog as the API of rules edits it.
+type ruleCatalog struct {
+	*catalog.Catalog
+	records *regions.Records
 }
 
-func reachesOf(sources []*catalog.RuleGroup) map[string]time.Duration {
-	return rules.Reaches(func(yield func(*rules.Group) bool) {
-		for _, source := range sources {
-			// One that is not valid records nothing.
-			if g, err := rules.Parse(source.YAML.Bytes()); err == nil && !yield(g) {
-				return
-			}
-		}
-	})
+func (c ruleCatalog) PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error {
+	if err := c.records.BeforeEdit(ctx, g.Tenant, g.Namespace, g.Name, &g); err != nil {
+		return err
+	}
+	return c.Catalog.PutRuleGroup(ctx, g, ifMatch)
+}
+
+func (c ruleCatalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64, ifMatch *string) error {
+	if err := c.records.BeforeEdit(ctx, tenant, namespace, name, nil); err != nil {
+		return err
+	}
+	return c.Catalog.DeleteRuleGroups(ctx, tenant, namespace, name, at, ifMatch)
 }

@@ -61,7 +61,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	}
 	n.tasks = append(n.tasks, scheduler.Run, func(ctx context.Context) error { return serieslimit.Watch(ctx, stuck) })
 	n.assembleRetentionRules(engine, scheduler)
-	routes := rulesapi.Routes(n.catalog, scheduler, n.shownWatermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)
+	routes := rulesapi.Routes(ruleCatalog{n.catalog, n.records}, scheduler, n.shownWatermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)
 	n.routes = append(n.routes, n.dated(routes, http.MethodPost, http.MethodDelete)...)
 	n.routes = append(n.routes, rulesapi.ReplayRoute(samplings))
 }

@@ -2,6 +2,8 @@ package tenant
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -62,6 +64,44 @@ type Handover struct {
 	From int64 `json:"from,omitempty"`
 	To   int64 `json:"to,omitempty"`
 	At   int64 `json:"at,omitempty"`
+	// Former has, by metric, how far back the rules reached that have been edited or deleted since, or that only the other cluster
+	// had. An empty name stands for any metric. It is immutable.
+	Former map[string]time.Duration `json:"former,omitempty"`
+}
+
+// mostFormerBytes bounds a Handover's Bytes.
+const mostFormerBytes = 256 << 10
+
+// Bytes is about what the former rules take in the catalog.
+func (h Handover) Bytes() (bytes int) {
+	for metric := range h.Former {
+		bytes += formerBytes(metric)
+	}
+	return bytes
+}
+
+func formerBytes(metric string) int { return len(metric) + 24 }
+
+// WithFormer adds to the former rules. Those for which there is no room lose their names, so that more is marked, and never less.
+func (h Handover) WithFormer(reaches map[string]time.Duration) Handover {
+	former, bytes := make(map[string]time.Duration, len(h.Former)), h.Bytes()
+	maps.Copy(former, h.Former)
+	for _, metric := range slices.Sorted(maps.Keys(reaches)) {
+		name := metric
+		if _, isListed := former[name]; !isListed && bytes+formerBytes(name) > mostFormerBytes {
+			name = ""
+		} else if !isListed {
+			bytes += formerBytes(name)
+		}
+		former[name] = max(former[name], reaches[metric])
+	}
+	h.Former = former
+	return h
+}
+
+// MarksRecords reports whether the tenant has been promoted, and what its rules lacked then has not been given up.
+func (t *Tenant) MarksRecords() bool {
+	return t.Region.Handover.At != 0 && !t.Settings.AcceptsLoss(t.Region.Handover.At)
 }
 
 // Handover is zero if the tenant has never been promoted.

@@ -1,17 +1,31 @@
-# W1200: a deleted rule's records lose a promotion's mark
+# W1200: a deleted rule's records lost a promotion's mark
 
 Area: Rules and the pager
 
-Harm: Wrong answers
+## How it showed
 
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-What a rule has recorded from a [promotion's gap](../../docs/regions.md#the-gap) is no longer marked once the rule is deleted or renamed. No test shows it yet.
+It was found by reading. What a rule had recorded from a [promotion's gap](../../docs/regions.md#the-gap) was no longer marked once the rule was deleted or renamed. A rule whose range was shortened ended its mark early.
 
 ## The cause
 
-It was found by reading. `noteRecordsOfGap` asks the tenant's present rules which metrics are recorded, and how far they reach. A rule whose range is shortened ends its mark early in the same way. The tenant would have to keep the names and reaches from the promotion until the loss is accepted.
+`noteRecordsOfGap` asked the tenant's present rules which metrics are recorded, and how far they reach.
+
+## The fix
+
+While the mark lasts, an edit first has the catalog note the name and the reach of each rule that it changes or deletes. If that fails, so does the edit. The mark goes by those notes and the present rules together, so a new rule that reads a deleted one's records reaches as far back as those do. The notes are copied with the tenant.
+
+A rule that the old cluster got while they were apart had the same fault: its records were filled in with the gap, unmarked. The answer to a yield now names what the groups record that were edited since the copy ended.
+
+| Option | Why not |
+|---|---|
+| Note all reaches at the promotion | It would parse 400,000 rules while the region is down, and miss a rule that is made and deleted afterwards |
+| Keep the former groups' text | Each edit would add a group to the catalog, until somebody accepts the loss |
+| Mark every metric after an edit | An edit a month later would mark a month of raw points |
+
+A tenant's notes have 256 KiB, or about 4,000 names. Beyond that a reach is kept for any metric, which marks too much.
+
+The old cluster does not know of the promotion until it yields. So the records of a rule that it both got and lost while they were apart are filled in as any sender's points are.
+
+## The test
+
+`TestRecordsOfAPromotionsGapStayMarkedWhenTheirRulesGo`, in `test/cluster`.

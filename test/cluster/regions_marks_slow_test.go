@@ -165,6 +165,55 @@ func TestRecordsThatReadAPromotionsGapAreMarkedInBothClusters(t *testing.T) {
 	assert.Empty(t, accepted.Warnings)
 }
 
+// W1200: the mark went by the present rules.
+func TestRecordsOfAPromotionsGapStayMarkedWhenTheirRulesGo(t *testing.T) {
+	t.Parallel()
+	r := startTwoRegions(t)
+	put := func(a account, namespace, group, rules string) {
+		a.must("POST", "/prometheus/config/v1/rules/"+namespace, fmt.Sprintf(`{name: %s, interval: 1s, rules: [%s]}`, group, rules))
+	}
+	hourly := func(metric string) string {
+		return fmt.Sprintf(`{record: %s, expr: "sum(sum_over_time(sold[1h])) or vector(0)"}`, metric)
+	}
+	put(r.old, "n", "edited", hourly("renamed")+","+hourly("shortened"))
+	put(r.old, "n", "deleted", hourly("deleted"))
+	put(r.old, "other", "g", hourly("of_namespace")+`, {alert: A, expr: "absent(sold)"}`)
+	r.follow()
+	r.cut()
+	put(r.old, "n", "uncopied", hourly("uncopied"))
+	r.nextShell.run(t, "promote", 0)
+	r.next.write(seriesAt(time.Now(), 5, "sold"))
+	at := time.Now()
+
+	put(r.next, "n", "edited", hourly("new_name")+`, {record: shortened, expr: "sum(sold)"}, {record: reader, expr: "deleted"}`)
+	r.next.must("DELETE", "/prometheus/config/v1/rules/n/deleted", "")
+	r.next.must("DELETE", "/prometheus/config/v1/rules/other", "")
+	isMarked := func(a account, metric string, at time.Time) bool {
+		_, got := a.ask(t, metric+"[1s]", at)
+		return !got.Tidemark.Complete && strings.Contains(fmt.Sprint(got.Warnings), "rules may have recorded")
+	}
+	requireMarked := func(a account, more ...string) {
+		t.Helper()
+		for _, metric := range append(more, "renamed", "shortened", "deleted", "of_namespace", "reader") {
+			assert.True(t, isMarked(a, metric, at.Add(30*time.Minute)), metric)
+			assert.False(t, isMarked(a, metric, at.Add(3*time.Hour)), metric)
+		}
+		assert.True(t, isMarked(a, "ALERTS", at))
+		assert.False(t, isMarked(a, "sold", at))
+	}
+	// The marks have no near end until the catalog has heard that the senders are back.
+	eventually(t, func(t *assert.CollectT) { require.False(t, isMarked(r.next, "new_name", at.Add(3*time.Hour))) })
+	requireMarked(r.next)
+	r.heal()
+	r.next.awaitFilled()
+	requireMarked(r.next, "uncopied")
+	r.oldShell.run(t, "follow --from-token "+adminToken+" --from "+r.next.url, 0)
+	r.old.awaitCopied()
+	requireMarked(r.old, "uncopied")
+	r.next.must("PUT", "/admin/tenants/a", fmt.Sprintf(`{"loss_accepted_until": %d}`, time.Now().Unix()))
+	assert.False(t, isMarked(r.next, "deleted", at))
+}
+
 func TestAnOldClusterThatFollowsAtOnceKeepsThePointsOfTheGap(t *testing.T) {
 	t.Parallel()
 	r, at := startTwoRegions(t), time.Now().Add(-time.Minute)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -73,6 +74,8 @@ type RegionChange struct {
 	FilledAt int64 `json:"filled_at,omitempty"`
 	// Seen ends the Link's UnseenUntil of that time.
 	Seen int64 `json:"seen,omitempty"`
+	// Recorded adds to the former rules of each tenant's Handover. It needs no link.
+	Recorded map[string]map[string]time.Duration `json:"recorded,omitempty"`
 
 	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, up to where
 	// deletions need not be kept for it.
@@ -186,6 +189,11 @@ func (s *state) changeRegions(c RegionChange) error {
 		s.confirmDeletions(c.Confirmed)
 	case c.Yield != nil:
 		s.yield(c.Peer, c.Yield)
+	case c.Recorded != nil:
+		for id, reaches := range c.Recorded {
+			s.editRegion(id, func(r *tenant.Region) { r.Handover = r.Handover.WithFormer(reaches) })
+			s.measure(id)
+		}
 	case s.Link == nil || s.Link.Cluster != c.Peer:
 		return invalid("this cluster no longer follows that one")
 	case c.Mirror != nil:
@@ -333,12 +341,13 @@ func (s *state) promote(c Promote) error {
 		record.Awaiting = tenant.Awaiting{MissingFrom: min(r.Copied.Through, c.At), Since: c.At, Promoted: true}
 		record.Samplings = record.Samplings.Ended(c.At, func(uint64) bool { return true })
 		t := *s.tenants[id]
-		if r.Handover.At == 0 || t.Settings.AcceptsLoss(r.Handover.At) {
+		if !t.MarksRecords() {
 			r.Handover = tenant.Handover{From: c.At}
 		}
 		r.Handover.From, r.Handover.At = min(r.Handover.From, record.Awaiting.MissingFrom), c.At
 		t.Region, t.Awaiting, t.Samplings = record.Region, record.Awaiting, record.Samplings
 		s.Tenants[id], s.tenants[id] = record, &t
+		s.measure(id)
 	}
 	s.RulesVersion = s.Version
 	if c.Tenant == "" && s.Link != nil && s.Link.All {

@@ -1,0 +1,113 @@
+package regions
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/rules"
+)
+
+// Records knows which metrics rules may have recorded from a promotion's gap, and how far back their points lie. The present rules tell
+// that for themselves. Before an edit takes one away, the catalog notes its reach in the tenant.Handover.
+type Records struct {
+	catalog *catalog.Catalog
+	// known has a *knownRules for each tenant that has been asked for.
+	known sync.Map
+}
+
+// knownRules lets each revision of a tenant's groups be parsed once.
+type knownRules struct {
+	mu      sync.Mutex
+	sources map[uint64]rules.Sources
+	former  map[string]time.Duration
+	reaches map[string]time.Duration
+}
+
+// NewRecords returns those of a catalog's tenants.
+func NewRecords(c *catalog.Catalog) *Records { return &Records{catalog: c} }
+
+// Reaches is rules.Reaches for a tenant. The caller must not change the result.
+func (r *Records) Reaches(id string) map[string]time.Duration {
+	// The groups are read first, since a rule's reach is noted before it goes.
+	return r.reachesOf(id, r.catalog.RuleGroups(id))
+}
+
+func (r *Records) reachesOf(id string, groups []*catalog.RuleGroup) map[string]time.Duration {
+	t, exists := r.catalog.Tenant(id)
+	if !exists {
+		return nil
+	}
+	found, _ := r.known.LoadOrStore(id, new(knownRules))
+	k := found.(*knownRules)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	isNew := func(g *catalog.RuleGroup) bool { return k.sources[g.Revision] == nil }
+	if len(groups) == len(k.sources) && !slices.ContainsFunc(groups, isNew) && maps.Equal(k.former, t.Region.Handover.Former) {
+		return k.reaches
+	}
+	sources := make(map[uint64]rules.Sources, len(groups))
+	for _, g := range groups {
+		if sources[g.Revision] = k.sources[g.Revision]; isNew(g) {
+			sources[g.Revision] = parsed(g).Sources()
+		}
+	}
+	k.sources, k.former = sources, t.Region.Handover.Former
+	k.reaches = rules.Reaches(slices.Collect(maps.Values(sources)), k.former)
+	return k.reaches
+}
+
+// parsed takes a group that is not valid, or is nil, for one without rules.
+func parsed(source *catalog.RuleGroup) *rules.Group {
+	if source != nil {
+		if g, err := rules.Parse(source.YAML.Bytes()); err == nil {
+			return g
+		}
+	}
+	return new(rules.Group)
+}
+
+// reachesOfChanged returns those of the metrics whose rules some of a tenant's groups would lose to another, which may be nil.
+func (r *Records) reachesOfChanged(id string, groups []*catalog.RuleGroup, isReplaced func(*catalog.RuleGroup) bool, next *catalog.RuleGroup) map[string]time.Duration {
+	changed := map[string]time.Duration{}
+	for _, g := range groups {
+		if !isReplaced(g) || (next != nil && g.YAML.Equal(next.YAML)) {
+			continue
+		}
+		reaches := r.reachesOf(id, groups)
+		for _, metric := range parsed(g).ChangedBy(parsed(next)) {
+			if reach, ok := reaches[metric]; ok {
+				changed[metric] = reach
+			}
+		}
+	}
+	return changed
+}
+
+// BeforeEdit must succeed before the groups that it names are replaced by next, or with nil deleted. An empty namespace or name matches all.
+func (r *Records) BeforeEdit(ctx context.Context, id, namespace, name string, next *catalog.RuleGroup) error {
+	t, exists := r.catalog.Tenant(id)
+	if !exists || !t.MarksRecords() {
+		return nil
+	} else if err := r.catalog.Sync(ctx); err != nil {
+		return err
+	}
+	isNamed := func(g *catalog.RuleGroup) bool {
+		return (namespace == "" || g.Namespace == namespace) && (name == "" || g.Name == name)
+	}
+	changed := r.reachesOfChanged(id, r.catalog.RuleGroups(id), isNamed, next)
+	if len(changed) == 0 {
+		return nil
+	}
+	return r.catalog.ChangeRegions(ctx, catalog.RegionChange{Recorded: map[string]map[string]time.Duration{id: changed}})
+}
+
+// editedSince returns the reaches of what a tenant's groups record, if they may have been edited after a time.
+func (r *Records) editedSince(id string, at int64) map[string]time.Duration {
+	const margin = time.Minute // An edit is dated before it is made, and by another node.
+	isLate := func(g *catalog.RuleGroup) bool { return g.UpdatedAt > at-margin.Milliseconds() }
+	return r.reachesOfChanged(id, r.catalog.RuleGroups(id), isLate, nil)
+}
