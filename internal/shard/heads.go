@@ -103,16 +103,16 @@ func prefetchStreams(heads []*periodHead, series []*capturedSeries) {
 func (r *reader) decodeHeads(ctx context.Context) error {
 	// The streams are accounted for unless they are too short to matter. A histogram is copied out of them.
 	const shortStreams = 16 << 10
-	if points := head.Count(r.streams); max(points, len(r.streams)) > shortStreams {
-		if err := r.meter.Add(points, 2*len(r.streams)); err != nil {
+	if points := head.Count(r.heads.streams); max(points, len(r.heads.streams)) > shortStreams {
+		if err := r.meter.Add(points, 2*len(r.heads.streams)); err != nil {
 			return err
 		}
 	}
 	r.recent.Reset()
 	start := 0
-	for _, end := range r.ends {
+	for _, end := range r.heads.ends {
 		from := r.recent.Len()
-		d := head.NewDecoder(r.streams[start:end.offset])
+		d := head.NewDecoder(r.heads.streams[start:end.offset])
 		for d.Next(&r.recent); d.More(); d.Next(&r.recent) {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -129,8 +129,8 @@ func (r *reader) decodeHeadsWithin(minT, maxT int64, meter *chunk.Meter) error {
 	p := &r.recent
 	p.Reset()
 	start := 0
-	for _, end := range r.ends {
-		for d := head.NewDecoder(r.streams[start:end.offset]); d.More(); {
+	for _, end := range r.heads.ends {
+		for d := head.NewDecoder(r.heads.streams[start:end.offset]); d.More(); {
 			from := p.Len()
 			d.Next(p)
 			p.EraseOutside(from, minT, maxT)

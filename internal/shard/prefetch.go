@@ -22,38 +22,36 @@ func (sh *Shard) PrefetchIdentify(ids []model.SeriesID) {
 }
 
 // Prefetch makes Read and Labels quicker for up to PrefetchBatch series, from i on.
-func (set *Set) Prefetch(i int) {
-	end := min(i+PrefetchBatch, set.Len())
-	if set.pairs == nil {
-		set.prefetch(i, end)
-		return
-	}
-	if !set.pairs.needsBoth.Load() {
-		set.prefetch(i, end) // Those are the preferred halves.
+func (set *Set) Prefetch(i int) { set.prefetchHalves(i, min(i+PrefetchBatch, set.Len()), nil) }
+
+// prefetchHalves is Prefetch for the series from i up to end. It also copies their heads, unless ahead is nil.
+func (set *Set) prefetchHalves(i, end int, ahead *readAhead) {
+	if set.pairs == nil || !set.pairs.needsBoth.Load() {
+		set.prefetch(i, end, ahead) // Of pairs, those are the preferred halves.
 		return
 	}
 	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[end])
 	for to = min(to, from+2*PrefetchBatch); from < to; from += PrefetchBatch {
-		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to))
+		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to), ahead)
 	}
 }
 
-// prefetch is Prefetch for the stored series from one position up to another.
-func (set *Set) prefetch(i, end int) {
+// prefetch is prefetchHalves for the stored series from one position up to another.
+func (set *Set) prefetch(i, end int, ahead *readAhead) {
 	f := set.f
 	docs := make([]index.Doc, 0, PrefetchBatch)
-	slots := make([]uint32, 0, PrefetchBatch)
+	slots, keys := make([]uint32, 0, PrefetchBatch), make([]seriestable.Key, 0, PrefetchBatch)
 	for ; i < end; i++ {
 		l := set.latest(i)
 		if l.size == 0 {
-			slots = append(slots, l.slot)
+			slots, keys = append(slots, l.slot), append(keys, l.key)
 		}
 		if l.size == 0 && l.group == 0 {
 			docs = append(docs, index.Doc(l.at))
 		}
 		if i+1 == end || set.latest(i+1).part != l.part {
-			f.shards[l.part].prefetchRead(slots)
-			slots = slots[:0]
+			f.shards[l.part].prefetchRead(slots, keys, ahead)
+			slots, keys = slots[:0], keys[:0]
 		}
 	}
 	if len(docs) > 0 {
@@ -61,7 +59,7 @@ func (set *Set) prefetch(i, end int) {
 	}
 }
 
-func (sh *Shard) prefetchRead(slots []uint32) {
+func (sh *selectedShard) prefetchRead(slots []uint32, keys []seriestable.Key, ahead *readAhead) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	if sh.closed {
@@ -72,4 +70,8 @@ func (sh *Shard) prefetchRead(slots []uint32) {
 		g.PrefetchStreams(slots)
 	}
 	sh.table.PrefetchRows(slots)
+	// Which tombstones a read applies depends on the blocks that are served when it begins, and those must not be newer than its own.
+	if ahead != nil && len(sh.tombstones) == 0 {
+		ahead.copy(sh.Shard, slots, keys)
+	}
 }

@@ -30,6 +30,8 @@ type Samples struct {
 	// pair is the buffer of ReadPair. Since the last Trim it has held pairBytes at most.
 	pair      *pair.Pair
 	pairBytes int
+	// ahead has what ReadAhead has copied since the last Trim.
+	ahead *readAhead
 	// heldBytes is what the halves before the one that is being read take.
 	heldBytes int
 }
@@ -38,8 +40,9 @@ type Samples struct {
 // gets the same one back from the pool, with the pages of the last series still in it.
 type reader struct {
 	points, recent chunk.Points
-	streams        []byte
-	ends           []streamEnd
+	heads          headCopy // of the incarnation being read
+	buffers        headCopy // what copyHeads fills
+	ahead          *readAhead
 	cursors        []table.Cursor
 	used           int // of the cursors, by the incarnation being read
 	tenant         uint32
@@ -55,7 +58,13 @@ type reader struct {
 	downsampled    downsampledRead
 }
 
-// A streamEnd says where one head's part of a reader's streams ends.
+// A headCopy is a series' streams, one for each head.
+type headCopy struct {
+	streams []byte
+	ends    []streamEnd
+}
+
+// A streamEnd says where one head's part of a series' streams ends.
 type streamEnd struct {
 	offset int
 	period uint64
@@ -85,7 +94,7 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 
 // readSpan is read for any span in which no point has expired.
 func (set *Set) readSpan(ctx context.Context, r *reader, i int, l *incarnation, minT, maxT int64, into *Samples) error {
-	r.deleted, r.maxT = nil, maxT
+	r.deleted, r.maxT, r.ahead = nil, maxT, into.ahead
 	r.meter = chunk.Meter{Room: into.Room, Beside: into.heldBytes}
 	f := set.f
 	p := &r.points
@@ -149,8 +158,8 @@ const maxPooledPoints = 256 << 10
 
 func (s *Store) putReader(r *reader) {
 	r.meter = chunk.Meter{}
-	r.deleted = nil
-	if cap(r.recent.T)+cap(r.downsampled.points.T) <= maxPooledPoints && cap(r.streams) <= chunk.LargeRead {
+	r.deleted, r.ahead, r.heads = nil, nil, headCopy{}
+	if cap(r.recent.T)+cap(r.downsampled.points.T) <= maxPooledPoints && cap(r.buffers.streams) <= chunk.LargeRead {
 		s.readers.Put(r)
 	}
 }
@@ -158,6 +167,7 @@ func (s *Store) putReader(r *reader) {
 // Trim readies s for a pool.
 func (s *Samples) Trim() {
 	s.Room = nil
+	s.ahead.reset()
 	if s.pairBytes > chunk.LargeRead {
 		s.pair = nil
 	}
@@ -220,6 +230,7 @@ func (r *reader) readSeries(ctx context.Context, f *finder, l *incarnation, minT
 
 // restart forgets what has been read of a series.
 func (r *reader) restart() {
+	r.ahead = nil // Its files may be the ones that have been replaced.
 	r.points.Reset()
 	r.downsampled.reset()
 	r.meter = chunk.Meter{Room: r.meter.Room, Beside: r.meter.Beside}
@@ -232,7 +243,11 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 		}
 	}
 	p := &f.shards[l.part]
-	files, served, err := r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
+	var err error
+	files, served, isCopied := r.ahead.find(p.Shard, l.key, &r.heads)
+	if !isCopied {
+		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
+	}
 	if err == nil && f.sel.narrow {
 		err = r.decodeHeadsWithin(minT, r.maxT, &r.meter)
 	} else if err == nil {
@@ -289,11 +304,11 @@ func (sh *Shard) changing(step func()) {
 
 const allPeriods = math.MaxUint64
 
-// copyHeads fills r.streams from the periods that are not sealed, up to the given one. It
+// copyHeads fills r.heads from the periods that are not sealed, up to the given one. It
 // returns the chunk files and the blocks that had all other points at that moment.
 func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
-	r.streams = r.streams[:0]
-	r.ends = r.ends[:0]
+	c := &r.buffers
+	c.streams, c.ends = c.streams[:0], c.ends[:0]
 	var closed bool
 	var files []file
 	var served *history
@@ -306,14 +321,15 @@ func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeri
 		}
 		for _, g := range sh.heads {
 			if g.period > served.Sealed && g.period <= lastPeriod {
-				r.streams = g.Stream(r.streams, slot)
-				r.ends = append(r.ends, streamEnd{len(r.streams), g.period})
+				c.streams = g.Stream(c.streams, slot)
+				c.ends = append(c.ends, streamEnd{len(c.streams), g.period})
 			}
 		}
 	})
 	if closed {
 		return nil, nil, notOpen(sh.partition)
 	}
+	r.heads = *c
 	return ofPeriods(files, served.Sealed+1, lastPeriod), served, nil
 }
 

@@ -147,7 +147,7 @@ func (r *WindowReader) Has(i int) bool { return r != nil && r.windows[i] != nil 
 // series has histograms, it may leave out the rest. It returns how many that are.
 func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut int64, err error) {
 	w, p := r.windows[i], outline.Points{T: into.T, V: into.V, Skipped: into.Skipped}
-	ok, tookFiles := r.moveOn(ctx, i, &p, into.Room)
+	ok, tookFiles := r.moveOn(ctx, i, &p, into)
 	if !ok {
 		if err := r.set.Read(ctx, i, into); err != nil || len(into.Histograms) > 0 {
 			return 0, err
@@ -169,7 +169,7 @@ func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut 
 
 // moveOn makes the new windows' points out of the last one's outline. It reports false if they must be read in full, which
 // also finds out whether an error concerns them.
-func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, room func(bytes int) error) (ok, tookFiles bool) {
+func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, buffer *Samples) (ok, tookFiles bool) {
 	w, l, sel := r.windows[i], *r.set.latest(i), &r.set.f.sel
 	if w.end == 0 || w.end > r.firstEnd || w.end < sel.MinT {
 		return false, false
@@ -178,8 +178,11 @@ func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, roo
 	reader := r.set.store.readers.Get().(*reader)
 	defer r.set.store.putReader(reader)
 	span := &reader.span
-	span.Room = room
-	defer span.Trim()
+	span.Room, span.ahead = buffer.Room, buffer.ahead
+	defer func() {
+		span.ahead = nil
+		span.Trim()
+	}()
 	read := func(minT, maxT int64) bool {
 		ok := minT >= r.set.f.shards[l.part].cutoff && r.set.readSpan(ctx, reader, i, &l, minT, maxT, span) == nil
 		tookFiles = tookFiles || reader.used > 0

@@ -293,7 +293,9 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 		return err
 	}
 	s := &setScan{execution: x, set: set, only: only}
-	first := &worker{setScan: s, visitor: v, buffer: x.buffer(0), end: math.MaxInt}
+	first := s.newWorker(v, 0)
+	first.end = math.MaxInt
+	defer first.close()
 	if err := first.work(ctx, firstEffort); err != nil || first.finished {
 		return err
 	}
@@ -313,7 +315,9 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 		if err != nil {
 			return err
 		}
-		workers = append(workers, &worker{setScan: s, visitor: v, buffer: x.buffer(len(workers))})
+		w := s.newWorker(v, len(workers))
+		defer w.close()
+		workers = append(workers, w)
 	}
 	return Parallel(ctx, len(workers), turns, func(ctx context.Context, i int) error { return workers[i].run(ctx) })
 }
@@ -361,10 +365,35 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 type worker struct {
 	*setScan
 	visitor    visitor
-	buffer     *seriesBuffer
+	cursor     *cursor
 	at, end    int // the series it has claimed and not yet visited
 	prefetched int
 	finished   bool
+}
+
+// newWorker returns a task's nth worker, which must be closed.
+func (s *setScan) newWorker(v visitor, n int) *worker {
+	c := cursors.Get().(*cursor)
+	c.set, c.omitted, c.samples.Room = s.set, &s.omitted, s.buffer(n).room
+	return &worker{setScan: s, visitor: v, cursor: c}
+}
+
+func (w *worker) close() {
+	c := w.cursor
+	c.set, c.omitted = nil, nil
+	c.samples.Trim()
+	cursors.Put(c)
+}
+
+// prefetch readies the next few series. Only a pipeline reads ahead: a check for late series compares a series' points with
+// its last write, which must not be much newer.
+func (w *worker) prefetch() {
+	w.prefetched = min(w.at+shard.PrefetchBatch, w.end, w.set.Len())
+	if _, isPipeline := w.visitor.(*pipelineVisitor); isPipeline {
+		w.set.ReadAhead(w.at, w.prefetched, &w.cursor.samples)
+	} else {
+		w.set.Prefetch(w.at)
+	}
 }
 
 func (w *worker) run(ctx context.Context) (err error) {
@@ -376,14 +405,8 @@ func (w *worker) run(ctx context.Context) (err error) {
 
 // work visits series until it has spent so much effort.
 func (w *worker) work(ctx context.Context, allowed int) error {
-	c := cursors.Get().(*cursor)
-	c.set, c.read, c.kept, c.omitted = w.set, 0, 0, &w.omitted
-	c.samples.Room = w.buffer.room
-	defer func() {
-		c.set, c.omitted = nil, nil
-		c.samples.Trim()
-		cursors.Put(c)
-	}()
+	c := w.cursor
+	c.read, c.kept = 0, 0
 	checkAt := 0
 	for effort := 0; effort+c.read < allowed; w.at++ {
 		if w.at == w.end {
@@ -398,8 +421,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 		if w.only != nil {
 			c.index = w.only[w.at]
 		} else if w.at >= w.prefetched {
-			w.set.Prefetch(w.at)
-			w.prefetched = w.at + shard.PrefetchBatch
+			w.prefetch()
 		}
 		if _, joins := w.visitor.(*joiningVisitor); !joins && w.omitted.has(c) {
 			effort += seriesEffort

@@ -77,9 +77,13 @@ func liveNode(b *testing.B) *Server {
 			require.NoError(b, err)
 		}
 	}
+	return serverOf(store, 1)
+}
+
+func serverOf(store *shard.Store, cores int) *Server {
 	only := &replica{}
 	return NewServer(Config{
-		Clock: clock.System(), Logger: slog.Default(), Store: store, Scheduler: scheduler.New(clock.System(), scheduler.Idle(1), nil),
+		Clock: clock.System(), Logger: slog.Default(), Store: store, Scheduler: scheduler.New(clock.System(), scheduler.Idle(cores), nil),
 		Memory:  budget.New(clock.System(), 4<<30, func() int64 { return 4 << 30 }).Queries,
 		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
 		Replica: func(model.Partition) (Replica, bool) { return only, true },

@@ -29,11 +29,27 @@ func parseSegment(stream []byte) (count, valueBytes, timeBytes int, rest []byte)
 
 // Stream appends a slot's stream to dst, for a Decoder.
 func (h *Head) Stream(dst []byte, slot uint32) []byte {
+	dst, _ = h.stream(dst, slot, math.MaxInt)
+	return dst
+}
+
+// ShortStream is Stream, but appends nothing and reports false unless that takes a few microseconds at most.
+func (h *Head) ShortStream(dst []byte, slot uint32) (_ []byte, isShort bool) {
+	return h.stream(dst, slot, fewPieces)
+}
+
+func (h *Head) stream(dst []byte, slot uint32, mostPieces int) (_ []byte, ok bool) {
 	if slot >= h.series.Len() {
-		return dst
+		return dst, true
 	}
 	s := h.series.At(slot)
-	pieces := h.piecesOf(make([]uint32, 0, fewPieces), &s.values)
+	pieces := make([]uint32, 0, fewPieces) // the last first
+	for at := s.values.piece; at != 0; at = binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)) {
+		if len(pieces) == mostPieces {
+			return dst, false
+		}
+		pieces = append(pieces, at)
+	}
 	if len(pieces) > fewPieces {
 		dst = slices.Grow(dst, h.streamBytes(s, pieces)) // Growing it by steps would leave several times its size in garbage.
 	}
@@ -50,9 +66,9 @@ func (h *Head) Stream(dst []byte, slot uint32) []byte {
 		}
 	}
 	if s.count == 0 {
-		return dst[:start]
+		return dst[:start], true
 	}
-	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count)
+	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count), true
 }
 
 // completeSegment takes a stream that ends with the values of a segment, which begins at start.
@@ -71,14 +87,6 @@ func bytesOf(piece []byte) []byte   { return piece[pieceHeader:][:piece[pieceHea
 
 func positionIn(piece []byte) (timeline uint32, count uint16) {
 	return binary.LittleEndian.Uint32(piece[pieceHeader:]), binary.LittleEndian.Uint16(piece[pieceHeader+4:])
-}
-
-// piecesOf appends the offsets of a column's pieces, the last first.
-func (h *Head) piecesOf(dst []uint32, c *column) []uint32 {
-	for at := c.piece; at != 0; at = binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)) {
-		dst = append(dst, at)
-	}
-	return dst
 }
 
 // appendColumn is for the column of a timeline, which has one segment.
