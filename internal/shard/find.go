@@ -56,6 +56,8 @@ type Selection struct {
 	Room func(series int) error
 	// Reserve, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
 	Reserve func(bytes int) error
+	// Spread, if set, calls f for each number below count, and may do so on several cores. Select uses it for very many series.
+	Spread func(ctx context.Context, count int, f func(ctx context.Context, i int) error) error
 
 	needsOnlyNames bool
 	// beforeLatest is how many more points Latest keeps.
@@ -96,8 +98,7 @@ type finder struct {
 	keeper     *index.Keeper
 	search     index.Search
 	diskSearch diskindex.Search
-	refs       []index.Ref
-	record     seriestable.Record // the one that is being visited
+	searchBuffers
 	// matchers are the Selection's, for the on-disk indexes.
 	matchers []regex.Matcher
 	pairing  pairing
@@ -213,19 +214,31 @@ func (s *Store) release(f *finder) {
 // searchMemory calls visit, under the shard's lock, for each matching series of the
 // ith shard that is in memory and has lived in the span, until it returns false.
 func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *seriestable.Record) bool) error {
-	docs := f.docsOf(i)
-	return f.searchPlaces(ctx, i, func(n int, slot uint32, rec *seriestable.Record) bool { return visit(docs[n], slot, rec) })
+	docs, p := f.docsOf(i), &f.shards[i]
+	return f.searchPlaces(ctx, i, 0, len(docs), &f.searchBuffers, func(n int, slot uint32, rec *seriestable.Record) bool {
+		p.tenant = rec.Tenant
+		return visit(docs[n], slot, rec)
+	})
 }
 
-// searchPlaces is searchMemory for a visitor that is given each series' place among those of docsOf.
-func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot uint32, rec *seriestable.Record) bool) error {
+// searchBuffers are what one goroutine needs for searchPlaces.
+type searchBuffers struct {
+	refs   []index.Ref
+	record seriestable.Record // the one that is being visited
+}
+
+// searchPlaces is searchMemory for the series from one place of docsOf up to another. The visitor is given each one's place.
+// It changes nothing in the finder, so several may run at once.
+func (f *finder) searchPlaces(
+	ctx context.Context, i, from, to int, b *searchBuffers, visit func(n int, slot uint32, rec *seriestable.Record) bool,
+) error {
 	p := &f.shards[i]
 	during := seriestable.Between(p.minT, f.sel.MaxT)
-	for from, all := 0, len(f.docsOf(i)); from < all; from += seriesPerLock {
+	for ; from < to; from += seriesPerLock {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		refs := f.refsOf(i, from, min(from+seriesPerLock, all))
+		refs := f.refsOf(i, from, min(from+seriesPerLock, to), b)
 		slots := make([]uint32, 0, seriesPerLock)
 		for _, ref := range refs {
 			slots = append(slots, ref.Slot)
@@ -234,9 +247,8 @@ func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot
 		p.reading(func() {
 			p.table.Prefetch(slots)
 			for j, ref := range refs {
-				if more && p.table.ReadLiving(&f.record, ref.Slot, ref.Key, during) {
-					p.tenant = f.record.Tenant
-					more = visit(from+j, ref.Slot, &f.record)
+				if more && p.table.ReadLiving(&b.record, ref.Slot, ref.Key, during) {
+					more = visit(from+j, ref.Slot, &b.record)
 				}
 			}
 		})
@@ -247,11 +259,11 @@ func (f *finder) searchPlaces(ctx context.Context, i int, visit func(n int, slot
 	return nil
 }
 
-// refsOf returns the Refs of some of the series of docsOf, until the next call.
-func (f *finder) refsOf(i, from, to int) []index.Ref {
+// refsOf returns the Refs of some of the series of docsOf, until the buffers are next used.
+func (f *finder) refsOf(i, from, to int, b *searchBuffers) []index.Ref {
 	if f.kept == nil {
-		f.refs = f.view.Refs(f.refs[:0], f.search.Of(i)[from:to])
-		return f.refs
+		b.refs = f.view.Refs(b.refs[:0], f.search.Of(i)[from:to])
+		return b.refs
 	}
 	_, refs, _ := f.kept.Of(f.shards[i].partition)
 	return refs[from:to]

@@ -50,10 +50,6 @@ type pairKey struct {
 	part int32
 }
 
-func (f *finder) hasHalves() bool {
-	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
-}
-
 // hasAllWithin reports whether a search that began some history earlier would find no more: every series that the index has
 // matched has been taken, and none has left memory for that long.
 func (f *finder) hasAllWithin(history int64) bool {

@@ -31,6 +31,7 @@ type selected struct {
 	incarnations []incarnation
 	series       []int32 // the latest incarnation of each
 	labels       []byte  // of the evicted incarnations
+	hasHalves    bool    // among the incarnations
 	// While a part is searched: the latest incarnation of each series that has been forgotten at some time.
 	latestByID map[model.SeriesID]int32
 }
@@ -60,10 +61,11 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
+	sel.Spread, f.sel.Spread = nil, nil // Further selections are made in the middle of a read.
 	if showsHalves {
 		return &Set{store: s, f: f, replicaLabel: sel.ReplicaLabel}, nil
 	}
-	if f.hasHalves() {
+	if f.hasHalves {
 		sel.FirstInstant = 0 // A pair needs its history.
 		f.sel = sel          // Witnesses are selected by its matchers of the replica label too.
 		return s.selectPairs(ctx, f)
@@ -85,7 +87,7 @@ func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) 
 	}
 	f.incarnations = slices.Grow(f.incarnations[:0], expected)
 	f.series = slices.Grow(f.series[:0], expected)
-	f.labels = f.labels[:0]
+	f.labels, f.hasHalves = f.labels[:0], false
 	for i, p := range f.shards {
 		if len(f.docsOf(i)) == 0 && p.evictedMaxT.Load() < p.minT {
 			continue
@@ -116,26 +118,7 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	withinLimit := func() bool {
 		return f.sel.MaxSeries <= 0 || max(len(f.series), start+len(f.latestByID)) <= f.sel.MaxSeries
 	}
-	docs := f.docsOf(part)
-	var groups []uint32
-	if f.kept != nil {
-		_, _, groups = f.kept.Of(f.shards[part].partition)
-	}
-	err := f.searchPlaces(ctx, part, func(n int, slot uint32, rec *seriestable.Record) bool {
-		i := int32(len(f.incarnations))
-		f.incarnations = append(f.incarnations, incarnation{
-			id: rec.ID, key: rec.Key, lifetime: rec.Lifetime, at: int(docs[n]), slot: slot, inMemory: true, part: int32(part), earlier: -1,
-		})
-		if groups != nil {
-			f.incarnations[i].group = groups[n]
-		}
-		if rec.Forgotten() {
-			f.link(i)
-		} else {
-			f.series = append(f.series, i)
-		}
-		return withinLimit()
-	})
+	inOrder, err := f.collectMemory(ctx, part, withinLimit)
 	if err != nil {
 		return err
 	}
@@ -155,7 +138,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if !withinLimit() {
 		return ErrTooManySeries
 	}
-	f.sortByKey(f.series[start:])
+	if !inOrder || len(f.latestByID) > 0 {
+		f.sortByKey(f.series[start:])
+	}
 	return nil
 }
 
@@ -176,7 +161,7 @@ func (f *finder) addFromDisk(s diskindex.Series, part int) error {
 		l.size = uint32(len(s.Labels))
 		f.labels = append(f.labels, s.Labels...)
 	}
-	f.incarnations = append(f.incarnations, l)
+	f.incarnations, f.hasHalves = append(f.incarnations, l), f.hasHalves || l.id.IsHalf()
 	if last := len(f.incarnations) - 1; !f.link(int32(last)) {
 		f.incarnations = f.incarnations[:last]
 	}

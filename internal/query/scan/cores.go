@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"runtime/debug"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -95,5 +96,20 @@ func Parallel(ctx context.Context, workers, turns int, f func(ctx context.Contex
 			})
 		}
 		return group.Wait()
+	})
+}
+
+// spread is shard.Selection's, for pieces of work of which a few make a turn.
+func spread(ctx context.Context, pieces int, f func(ctx context.Context, i int) error) error {
+	const piecesPerTurn = 2
+	var next atomic.Int64
+	turns := pieces / piecesPerTurn
+	return Parallel(ctx, Workers(ctx, turns), turns, func(ctx context.Context, _ int) error {
+		for i := int(next.Add(1)) - 1; i < pieces; i = int(next.Add(1)) - 1 {
+			if err := f(ctx, i); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }

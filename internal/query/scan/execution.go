@@ -325,6 +325,7 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 // selectSeries returns a task's series, once they have been counted against the limits.
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
+	selection.Spread = spread
 	if len(x.layout.Spans) > 0 {
 		x.neighbours = &neighbours{x: x, task: t}
 		selection.Neighbours = x.neighbours
