@@ -244,9 +244,10 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	p := &f.shards[l.part]
 	var err error
-	files, served, isCopied := r.ahead.find(p.Shard, l.key, &r.heads)
+	since := f.sel.headsFrom(minT)
+	files, served, isCopied := r.ahead.find(p.Shard, l.key, since, &r.heads)
 	if !isCopied {
-		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
+		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, since, allPeriods)
 	}
 	if err == nil && f.sel.narrow {
 		err = r.decodeHeadsWithin(minT, r.maxT, &r.meter)
@@ -271,6 +272,15 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	r.points.Add(&r.recent, 0, r.recent.Len())
 	return nil
+}
+
+// headsFrom returns the time before which a read from minT on needs no point of a head. An earlier one may lie within a run of
+// downsampled points, and so make that unfit.
+func (sel *Selection) headsFrom(minT int64) int64 {
+	if sel.Downsampled != downsample.Raw {
+		return math.MinInt64
+	}
+	return minT
 }
 
 // timeOfLatest returns a time from which on a head has its last point until maxT, and so many before it.
@@ -304,9 +314,9 @@ func (sh *Shard) changing(step func()) {
 
 const allPeriods = math.MaxUint64
 
-// copyHeads fills r.heads from the periods that are not sealed, up to the given one. It
-// returns the chunk files and the blocks that had all other points at that moment.
-func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
+// copyHeads fills r.heads from the periods that are not sealed, up to the given one, and may leave out points before minT.
+// It returns the chunk files and the blocks that had all other points at that moment.
+func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, minT int64, lastPeriod uint64) ([]file, *history, error) {
 	c := &r.buffers
 	c.streams, c.ends = c.streams[:0], c.ends[:0]
 	var closed bool
@@ -321,7 +331,7 @@ func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeri
 		}
 		for _, g := range sh.heads {
 			if g.period > served.Sealed && g.period <= lastPeriod {
-				c.streams = g.Stream(c.streams, slot)
+				c.streams = g.StreamFrom(c.streams, slot, minT)
 				c.ends = append(c.ends, streamEnd{len(c.streams), g.period})
 			}
 		}

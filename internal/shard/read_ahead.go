@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
@@ -18,6 +19,10 @@ func (set *Set) ReadAhead(from, to int, into *Samples) {
 		into.ahead = new(readAhead)
 	}
 	into.ahead.reset()
+	sel := &set.f.sel
+	if into.ahead.minT = sel.headsFrom(sel.MinT); set.HasPairs() {
+		into.ahead.minT = pair.Before(sel.MinT, pair.History)
+	}
 	set.prefetchHalves(from, to, into.ahead)
 }
 
@@ -26,7 +31,8 @@ type readAhead struct {
 	all    headCopy // each series' ends count from the start of its own streams
 	series []copiedSeries
 	shards []copiedShard
-	last   int // the series that was found last
+	minT   int64 // Earlier points may have been left out.
+	last   int   // the series that was found last
 }
 
 // A copiedSeries ends at these positions of the streams and their ends, and begins where the series before it ends.
@@ -66,7 +72,7 @@ func (a *readAhead) copy(sh *Shard, slots []uint32, keys []seriestable.Key) {
 				continue
 			}
 			var isShort bool
-			if c.streams, isShort = g.ShortStream(c.streams, slot); !isShort || len(c.streams) > mostReadAhead {
+			if c.streams, isShort = g.ShortStreamFrom(c.streams, slot, a.minT); !isShort || len(c.streams) > mostReadAhead {
 				c.streams, c.ends = c.streams[:start], c.ends[:firstEnd]
 				return
 			}
@@ -77,8 +83,8 @@ func (a *readAhead) copy(sh *Shard, slots []uint32, keys []seriestable.Key) {
 }
 
 // find is copyHeads for a series that has been copied. It is quickest if the series are asked for in order.
-func (a *readAhead) find(sh *Shard, key seriestable.Key, into *headCopy) (_ []file, _ *history, isCopied bool) {
-	if a == nil {
+func (a *readAhead) find(sh *Shard, key seriestable.Key, minT int64, into *headCopy) (_ []file, _ *history, isCopied bool) {
+	if a == nil || minT < a.minT {
 		return nil, nil, false
 	}
 	for i := a.last; i < len(a.series); i++ {

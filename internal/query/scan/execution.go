@@ -23,12 +23,16 @@ import (
 const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
 	turnEffort = 30_000
+	// turnTime is about how long that takes.
+	turnTime = 300 * time.Microsecond
 	// After firstEffort, a task looks at whether it could use more cores.
 	firstEffort = turnEffort / 4
 	// seriesEffort is what it takes to find a series' points and labels, however few they are.
 	seriesEffort = 250
 	// So many turns of a rule count as one. Nobody waits for its next millisecond, and more cores take more time in all.
 	backgroundTurns = 3
+	// A worker claims several turns' series at a time if it still gets so many claims, since each begins with a seek in every file.
+	claimsPerWorker, mostTurnsPerClaim = 16, 16
 	// checkEffort lies between two looks at the context, each of which reads the clock.
 	checkEffort = turnEffort / 16
 
@@ -261,7 +265,7 @@ type setScan struct {
 	set *shard.Set
 	// only, unless it is nil, lists the series to visit.
 	only []int
-	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
+	// Workers claim at least a turn's worth of neighbouring series at a time, which lie together on disk.
 	claim int
 	next  atomic.Int64
 }
@@ -296,10 +300,15 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 	first := s.newWorker(v, 0)
 	first.end = math.MaxInt
 	defer first.close()
+	began := x.cfg.Clock.Mono()
 	if err := first.work(ctx, firstEffort); err != nil || first.finished {
 		return err
 	}
 	s.claim = first.at * (turnEffort / firstEffort)
+	if took := x.cfg.Clock.Mono() - began; !x.Background && took > turnTime*firstEffort/turnEffort {
+		// Effort leaves out the points that are decoded and not used, and what the dearer functions take.
+		s.claim = max(1, int(time.Duration(first.at)*turnTime/took))
+	}
 	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := s.len() / s.claim
@@ -309,8 +318,10 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 	if turns <= 1 {
 		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
 	}
+	count := Workers(ctx, turns)
+	s.claim *= min(max(1, turns/(count*claimsPerWorker)), mostTurnsPerClaim)
 	workers := []*worker{first}
-	for range Workers(ctx, turns) - 1 {
+	for range count - 1 {
 		v, err := newVisitor()
 		if err != nil {
 			return err

@@ -28,27 +28,39 @@ func parseSegment(stream []byte) (count, valueBytes, timeBytes int, rest []byte)
 }
 
 // Stream appends a slot's stream to dst, for a Decoder.
-func (h *Head) Stream(dst []byte, slot uint32) []byte {
-	dst, _ = h.stream(dst, slot, math.MaxInt)
+func (h *Head) Stream(dst []byte, slot uint32) []byte { return h.StreamFrom(dst, slot, math.MinInt64) }
+
+// StreamFrom is Stream, but may leave out points that are before minT.
+func (h *Head) StreamFrom(dst []byte, slot uint32, minT int64) []byte {
+	dst, _ = h.stream(dst, slot, minT, math.MaxInt)
 	return dst
 }
 
-// ShortStream is Stream, but appends nothing and reports false unless that takes a few microseconds at most.
-func (h *Head) ShortStream(dst []byte, slot uint32) (_ []byte, isShort bool) {
-	return h.stream(dst, slot, fewPieces)
+// ShortStreamFrom is StreamFrom, but appends nothing and reports false unless that takes a few microseconds at most.
+func (h *Head) ShortStreamFrom(dst []byte, slot uint32, minT int64) (_ []byte, isShort bool) {
+	return h.stream(dst, slot, minT, fewPieces)
 }
 
-func (h *Head) stream(dst []byte, slot uint32, mostPieces int) (_ []byte, ok bool) {
+func (h *Head) stream(dst []byte, slot uint32, minT int64, mostPieces int) (_ []byte, ok bool) {
 	if slot >= h.series.Len() {
 		return dst, true
 	}
 	s := h.series.At(slot)
-	pieces := make([]uint32, 0, fewPieces) // the last first
-	for at := s.values.piece; at != 0; at = binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)) {
-		if len(pieces) == mostPieces {
+	wantsLast := s.count > 0 && !h.timelines.At(s.timeline).endsBefore(minT)
+	pieces := make([]uint32, 0, fewPieces) // of the segments that are wanted, the last first
+	for at, isWanted := s.values.piece, wantsLast; at != 0; mostPieces-- {
+		if mostPieces == 0 {
 			return dst, false
 		}
-		pieces = append(pieces, at)
+		piece := slab.BytesFrom(&h.pieces, at)
+		if endsSegment(piece) {
+			number, _ := positionIn(piece)
+			isWanted = !h.timelines.At(number).endsBefore(minT)
+		}
+		if isWanted {
+			pieces = append(pieces, at)
+		}
+		at = binary.LittleEndian.Uint32(piece)
 	}
 	if len(pieces) > fewPieces {
 		dst = slices.Grow(dst, h.streamBytes(s, pieces)) // Growing it by steps would leave several times its size in garbage.
@@ -65,7 +77,7 @@ func (h *Head) stream(dst []byte, slot uint32, mostPieces int) (_ []byte, ok boo
 			dst = pad(dst)
 		}
 	}
-	if s.count == 0 {
+	if !wantsLast {
 		return dst[:start], true
 	}
 	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count), true
@@ -104,10 +116,14 @@ func (h *Head) appendPieces(dst []byte, last uint32) []byte {
 
 // streamBytes bounds the size of a series' stream.
 func (h *Head) streamBytes(s *series, pieces []uint32) int {
-	var times []byte
 	segment := func(timeline uint32) int {
-		times = h.appendColumn(times[:0], &h.timelines.At(timeline).steps)
-		return segmentHeader + len(times) + padding
+		steps := &h.timelines.At(timeline).steps
+		size := segmentHeader + int(steps.size) + padding
+		for at := steps.piece; at != 0; {
+			piece := slab.BytesFrom(&h.pieces, at)
+			size, at = size+len(bytesOf(piece)), binary.LittleEndian.Uint32(piece)
+		}
+		return size
 	}
 	size := int(s.values.size) + segment(s.timeline)
 	for _, at := range pieces {

@@ -8,11 +8,17 @@ package head
 type timeline struct {
 	steps column // from each time to the next, beginning at 0
 	last  int64
-	// It began with the first inherited times of its parent.
+	// It began with the first inherited times of its parent. That number also has the bit disordered, which keeps this at 48 bytes.
 	parent    uint32
 	inherited uint16
 	count     uint16
 }
+
+// disordered says that some time of a timeline is before the one that it follows.
+const disordered = 1 << 15
+
+// endsBefore reports whether all of a timeline's times are surely before t.
+func (tl *timeline) endsBefore(t int64) bool { return tl.last < t && tl.inherited&disordered == 0 }
 
 // forkBits sizes the table of recent forks. A sender such as cAdvisor goes through all its containers, each with a time of its
 // own, for one metric after another.
@@ -31,6 +37,9 @@ func (h *Head) advance(s *series, t int64) {
 }
 
 func (h *Head) addTime(tl *timeline, t int64) {
+	if t < tl.last {
+		tl.inherited |= disordered
+	}
 	h.addInteger(&tl.steps, t-tl.last)
 	tl.last = t
 	tl.count++
@@ -66,7 +75,7 @@ func (h *Head) fork(parent uint32, inherited uint16, t int64) uint32 {
 	const odd = 0x9e3779b97f4a7c15
 	recent := &h.forks[(uint64(t)+uint64(parent)<<32+uint64(inherited)<<22)*odd>>(64-forkBits)]
 	if *recent < h.timelines.Len() {
-		if tl := h.timelines.At(*recent); tl.parent == parent && tl.inherited == inherited && h.timeAt(*recent, tl, inherited) == t {
+		if tl := h.timelines.At(*recent); tl.parent == parent && tl.inherited&^disordered == inherited && h.timeAt(*recent, tl, inherited) == t {
 			return *recent
 		}
 	}
