@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -274,7 +275,7 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT,
 	r := &p.reader
 	r.deleted = s.deleted
 	for {
-		files, _, err := r.copyHeads(p.Shard, s.slot, s.Key, minT, p.period)
+		files, _, err := r.copyHeads(p.Shard, s.slot, s.Key, head.Need{MinT: minT}, p.period)
 		if err == nil {
 			err = r.decodeHeadsWithin(minT, maxT, into.Meter)
 		}

@@ -95,7 +95,7 @@ func prefetchStreams(heads []*periodHead, series []*capturedSeries) {
 		slots = append(slots, m.slot)
 	}
 	for _, g := range heads {
-		g.PrefetchStreams(slots)
+		g.PrefetchStreams(slots, head.All())
 	}
 }
 

@@ -2,7 +2,9 @@ package shard
 
 import (
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
@@ -22,22 +24,38 @@ func (sh *Shard) PrefetchIdentify(ids []model.SeriesID) {
 }
 
 // Prefetch makes Read and Labels quicker for up to PrefetchBatch series, from i on.
-func (set *Set) Prefetch(i int) { set.prefetchHalves(i, min(i+PrefetchBatch, set.Len()), nil) }
+func (set *Set) Prefetch(i int) {
+	set.prefetchHalves(i, min(i+PrefetchBatch, set.Len()), set.need(), nil)
+}
+
+// need is what most reads of a series take from a head.
+func (set *Set) need() head.Need {
+	sel := &set.f.sel
+	if !set.HasPairs() {
+		return sel.needOf(sel.MinT, sel.MaxT, false)
+	}
+	if sel.Latest {
+		sel = &set.pairs.latest.f.sel
+	} else {
+		sel = &set.pairs.halves[0].f.sel
+	}
+	return sel.needOf(pair.Before(sel.MinT, pair.History), sel.MaxT, false)
+}
 
 // prefetchHalves is Prefetch for the series from i up to end. It also copies their heads, unless ahead is nil.
-func (set *Set) prefetchHalves(i, end int, ahead *readAhead) {
+func (set *Set) prefetchHalves(i, end int, need head.Need, ahead *readAhead) {
 	if set.pairs == nil || !set.pairs.needsBoth.Load() {
-		set.prefetch(i, end, ahead) // Of pairs, those are the preferred halves.
+		set.prefetch(i, end, need, ahead) // Of pairs, those are the preferred halves.
 		return
 	}
 	from, to := int(set.pairs.starts[i]), int(set.pairs.starts[end])
 	for to = min(to, from+2*PrefetchBatch); from < to; from += PrefetchBatch {
-		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to), ahead)
+		set.pairs.halves[0].prefetch(from, min(from+PrefetchBatch, to), need, ahead)
 	}
 }
 
 // prefetch is prefetchHalves for the stored series from one position up to another.
-func (set *Set) prefetch(i, end int, ahead *readAhead) {
+func (set *Set) prefetch(i, end int, need head.Need, ahead *readAhead) {
 	f := set.f
 	docs := make([]index.Doc, 0, PrefetchBatch)
 	slots, keys := make([]uint32, 0, PrefetchBatch), make([]seriestable.Key, 0, PrefetchBatch)
@@ -50,7 +68,7 @@ func (set *Set) prefetch(i, end int, ahead *readAhead) {
 			docs = append(docs, index.Doc(l.at))
 		}
 		if i+1 == end || set.latest(i+1).part != l.part {
-			f.shards[l.part].prefetchRead(slots, keys, ahead)
+			f.shards[l.part].prefetchRead(slots, keys, need, ahead)
 			slots, keys = slots[:0], keys[:0]
 		}
 	}
@@ -59,7 +77,7 @@ func (set *Set) prefetch(i, end int, ahead *readAhead) {
 	}
 }
 
-func (sh *selectedShard) prefetchRead(slots []uint32, keys []seriestable.Key, ahead *readAhead) {
+func (sh *selectedShard) prefetchRead(slots []uint32, keys []seriestable.Key, need head.Need, ahead *readAhead) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	if sh.closed {
@@ -67,7 +85,7 @@ func (sh *selectedShard) prefetchRead(slots []uint32, keys []seriestable.Key, ah
 	}
 	sh.table.PrefetchSlots(slots)
 	for _, g := range sh.heads {
-		g.PrefetchStreams(slots)
+		g.PrefetchStreams(slots, need)
 	}
 	sh.table.PrefetchRows(slots)
 	// Which tombstones a read applies depends on the blocks that are served when it begins, and those must not be newer than its own.

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
+	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -244,10 +245,10 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	}
 	p := &f.shards[l.part]
 	var err error
-	since := f.sel.headsFrom(minT)
-	files, served, isCopied := r.ahead.find(p.Shard, l.key, since, &r.heads)
+	need := f.sel.needOf(minT, r.maxT, len(r.deleted) > 0)
+	files, served, isCopied := r.ahead.find(p.Shard, l.key, need, &r.heads)
 	if !isCopied {
-		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, since, allPeriods)
+		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, need, allPeriods)
 	}
 	if err == nil && f.sel.narrow {
 		err = r.decodeHeadsWithin(minT, r.maxT, &r.meter)
@@ -274,13 +275,18 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	return nil
 }
 
-// headsFrom returns the time before which a read from minT on needs no point of a head. An earlier one may lie within a run of
-// downsampled points, and so make that unfit.
-func (sel *Selection) headsFrom(minT int64) int64 {
-	if sel.Downsampled != downsample.Raw {
-		return math.MinInt64
+// needOf returns the points of a head that a read of some span needs.
+func (sel *Selection) needOf(minT, maxT int64, hasDeletions bool) head.Need {
+	switch {
+	case sel.Downsampled != downsample.Raw:
+		return head.All() // A point before the span may lie within a run of downsampled points, and so make that unfit.
+	case hasDeletions: // The newest points may be among them.
+	case sel.Latest:
+		return head.Need{MinT: minT, Newest: 1 + sel.beforeLatest, Until: maxT}
+	case sel.FirstInstant != 0:
+		return head.Need{MinT: minT, Newest: 1, Until: min(maxT, sel.FirstInstant)}
 	}
-	return minT
+	return head.Need{MinT: minT}
 }
 
 // timeOfLatest returns a time from which on a head has its last point until maxT, and so many before it.
@@ -314,9 +320,9 @@ func (sh *Shard) changing(step func()) {
 
 const allPeriods = math.MaxUint64
 
-// copyHeads fills r.heads from the periods that are not sealed, up to the given one, and may leave out points before minT.
-// It returns the chunk files and the blocks that had all other points at that moment.
-func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, minT int64, lastPeriod uint64) ([]file, *history, error) {
+// copyHeads fills r.heads from the periods that are not sealed, up to the given one. It
+// returns the chunk files and the blocks that had all other points at that moment.
+func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, need head.Need, lastPeriod uint64) ([]file, *history, error) {
 	c := &r.buffers
 	c.streams, c.ends = c.streams[:0], c.ends[:0]
 	var closed bool
@@ -331,7 +337,7 @@ func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, minT int
 		}
 		for _, g := range sh.heads {
 			if g.period > served.Sealed && g.period <= lastPeriod {
-				c.streams = g.StreamFrom(c.streams, slot, minT)
+				c.streams = g.StreamFor(c.streams, slot, need)
 				c.ends = append(c.ends, streamEnd{len(c.streams), g.period})
 			}
 		}

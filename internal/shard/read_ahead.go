@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/harborlight/tidemark/internal/shard/pair"
+	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
@@ -19,11 +19,8 @@ func (set *Set) ReadAhead(from, to int, into *Samples) {
 		into.ahead = new(readAhead)
 	}
 	into.ahead.reset()
-	sel := &set.f.sel
-	if into.ahead.minT = sel.headsFrom(sel.MinT); set.HasPairs() {
-		into.ahead.minT = pair.Before(sel.MinT, pair.History)
-	}
-	set.prefetchHalves(from, to, into.ahead)
+	into.ahead.need = set.need()
+	set.prefetchHalves(from, to, into.ahead.need, into.ahead)
 }
 
 // A readAhead has copies of some series' heads. A nil one has none.
@@ -31,8 +28,8 @@ type readAhead struct {
 	all    headCopy // each series' ends count from the start of its own streams
 	series []copiedSeries
 	shards []copiedShard
-	minT   int64 // Earlier points may have been left out.
-	last   int   // the series that was found last
+	need   head.Need
+	last   int // the series that was found last
 }
 
 // A copiedSeries ends at these positions of the streams and their ends, and begins where the series before it ends.
@@ -49,7 +46,7 @@ type copiedShard struct {
 }
 
 // mostReadAhead bounds the bytes of a readAhead, beside one series' short streams. No query accounts for them.
-const mostReadAhead = 64 << 10
+const mostReadAhead = 128 << 10
 
 func (a *readAhead) reset() {
 	if a != nil {
@@ -72,7 +69,7 @@ func (a *readAhead) copy(sh *Shard, slots []uint32, keys []seriestable.Key) {
 				continue
 			}
 			var isShort bool
-			if c.streams, isShort = g.ShortStreamFrom(c.streams, slot, a.minT); !isShort || len(c.streams) > mostReadAhead {
+			if c.streams, isShort = g.ShortStreamFor(c.streams, slot, a.need); !isShort || len(c.streams) > mostReadAhead {
 				c.streams, c.ends = c.streams[:start], c.ends[:firstEnd]
 				return
 			}
@@ -83,8 +80,8 @@ func (a *readAhead) copy(sh *Shard, slots []uint32, keys []seriestable.Key) {
 }
 
 // find is copyHeads for a series that has been copied. It is quickest if the series are asked for in order.
-func (a *readAhead) find(sh *Shard, key seriestable.Key, minT int64, into *headCopy) (_ []file, _ *history, isCopied bool) {
-	if a == nil || minT < a.minT {
+func (a *readAhead) find(sh *Shard, key seriestable.Key, need head.Need, into *headCopy) (_ []file, _ *history, isCopied bool) {
+	if a == nil || !a.need.Covers(need) {
 		return nil, nil, false
 	}
 	for i := a.last; i < len(a.series); i++ {

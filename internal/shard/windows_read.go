@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/outline"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
@@ -143,11 +144,20 @@ func (r *WindowReader) find(p *windowPart, from, to int) (missing []seriestable.
 // Has reports whether series i can be read. The reader may be nil.
 func (r *WindowReader) Has(i int) bool { return r != nil && r.windows[i] != nil }
 
+// Prefetch is Set.Prefetch for Read, which mostly needs only the points since the last window.
+func (r *WindowReader) Prefetch(i int) {
+	need := r.set.need()
+	if w := r.windows[i]; w != nil && w.end != 0 {
+		need = head.Need{MinT: w.end}
+	}
+	r.set.prefetch(i, min(i+PrefetchBatch, r.set.Len()), need, nil)
+}
+
 // Read is Set.Read for a function that needs only the ends of each of the reader's Runs, and ignores stale markers. Unless the
 // series has histograms, it may leave out the rest. It returns how many that are.
 func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut int64, err error) {
 	w, p := r.windows[i], outline.Points{T: into.T, V: into.V, Skipped: into.Skipped}
-	ok, tookFiles := r.moveOn(ctx, i, &p, into)
+	ok, tookFiles := r.moveOn(ctx, i, &p, into.Room)
 	if !ok {
 		if err := r.set.Read(ctx, i, into); err != nil || len(into.Histograms) > 0 {
 			return 0, err
@@ -169,7 +179,7 @@ func (r *WindowReader) Read(ctx context.Context, i int, into *Samples) (leftOut 
 
 // moveOn makes the new windows' points out of the last one's outline. It reports false if they must be read in full, which
 // also finds out whether an error concerns them.
-func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, buffer *Samples) (ok, tookFiles bool) {
+func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, room func(bytes int) error) (ok, tookFiles bool) {
 	w, l, sel := r.windows[i], *r.set.latest(i), &r.set.f.sel
 	if w.end == 0 || w.end > r.firstEnd || w.end < sel.MinT {
 		return false, false
@@ -178,11 +188,8 @@ func (r *WindowReader) moveOn(ctx context.Context, i int, p *outline.Points, buf
 	reader := r.set.store.readers.Get().(*reader)
 	defer r.set.store.putReader(reader)
 	span := &reader.span
-	span.Room, span.ahead = buffer.Room, buffer.ahead
-	defer func() {
-		span.ahead = nil
-		span.Trim()
-	}()
+	span.Room = room
+	defer span.Trim()
 	read := func(minT, maxT int64) bool {
 		ok := minT >= r.set.f.shards[l.part].cutoff && r.set.readSpan(ctx, reader, i, &l, minT, maxT, span) == nil
 		tookFiles = tookFiles || reader.used > 0

@@ -23,8 +23,8 @@ import (
 const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
 	turnEffort = 30_000
-	// turnTime is about how long that takes.
-	turnTime = 300 * time.Microsecond
+	// turnTime is about how long that takes. A task's first series may show that it takes up to mostUnderrated times as long.
+	turnTime, mostUnderrated = 300 * time.Microsecond, 16
 	// After firstEffort, a task looks at whether it could use more cores.
 	firstEffort = turnEffort / 4
 	// seriesEffort is what it takes to find a series' points and labels, however few they are.
@@ -305,21 +305,24 @@ func (x *execution) visitOnly(ctx context.Context, set *shard.Set, only []int, n
 		return err
 	}
 	s.claim = first.at * (turnEffort / firstEffort)
-	if took := x.cfg.Clock.Mono() - began; !x.Background && took > turnTime*firstEffort/turnEffort {
-		// Effort leaves out the points that are decoded and not used, and what the dearer functions take.
-		s.claim = max(1, int(time.Duration(first.at)*turnTime/took))
-	}
 	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := s.len() / s.claim
+	parts := turns
 	if x.Background {
 		turns /= backgroundTurns
+		parts = turns
+	} else if took := x.cfg.Clock.Mono() - began; took > turnTime*firstEffort/turnEffort {
+		// Effort leaves out the points that are decoded and not used, and what the dearer functions take. But the time may also
+		// be that of a thread off its processor, so it counts only so far, and not for the job's place in the queue.
+		s.claim = max(1, s.claim/mostUnderrated, int(time.Duration(first.at)*turnTime/took))
+		parts = s.len() / s.claim
 	}
-	if turns <= 1 {
+	count := Workers(ctx, parts)
+	if count == 1 && turns <= 1 {
 		return first.run(ctx) // Handing over to another goroutine would cost a good part of what is left.
 	}
-	count := Workers(ctx, turns)
-	s.claim *= min(max(1, turns/(count*claimsPerWorker)), mostTurnsPerClaim)
+	s.claim *= min(max(1, parts/(count*claimsPerWorker)), mostTurnsPerClaim)
 	workers := []*worker{first}
 	for range count - 1 {
 		v, err := newVisitor()
@@ -401,10 +404,13 @@ func (w *worker) close() {
 // its last write, which must not be much newer.
 func (w *worker) prefetch() {
 	w.prefetched = min(w.at+shard.PrefetchBatch, w.end, w.set.Len())
-	if _, isPipeline := w.visitor.(*pipelineVisitor); isPipeline {
-		w.set.ReadAhead(w.at, w.prefetched, &w.cursor.samples)
-	} else {
+	switch v, isPipeline := w.visitor.(*pipelineVisitor); {
+	case !isPipeline:
 		w.set.Prefetch(w.at)
+	case v.windows != nil:
+		v.windows.Prefetch(w.at)
+	default:
+		w.set.ReadAhead(w.at, w.prefetched, &w.cursor.samples)
 	}
 }
 

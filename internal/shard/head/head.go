@@ -24,6 +24,7 @@ type Head struct {
 	series    slab.List[series] // by slot
 	timelines slab.List[timeline]
 	pieces    slab.List[byte]
+	ended     slab.List[uint64] // a bit for each slot that has ended a segment
 	lastPiece uint32
 	forks     *[1 << forkBits]uint32 // numbers of timelines, by a hash of how they began
 
@@ -65,14 +66,14 @@ func (h *Head) Append(slot uint32, floats []model.Point, histograms []model.Hist
 	for _, p := range floats {
 		if h.admitFloat(s, p.T) {
 			h.addFloat(&s.values, p.V)
-			h.endSegmentIfFull(s)
+			h.endSegmentIfFull(slot, s)
 		}
 	}
 	for _, p := range histograms {
 		h.advance(s, p.T)
 		h.addHistogram(&s.values, p.Data)
 		s.histogramKiB = uint16(min(int(s.histogramKiB)+len(p.Data)>>10+1, math.MaxUint16))
-		h.endSegmentIfFull(s)
+		h.endSegmentIfFull(slot, s)
 	}
 }
 
@@ -90,13 +91,19 @@ func (h *Head) admitFloat(s *series, t int64) bool {
 	return true
 }
 
-func (h *Head) endSegmentIfFull(s *series) {
+func (h *Head) endSegmentIfFull(slot uint32, s *series) {
 	if s.count == segmentPoints || s.histogramKiB >= segmentKiB {
-		h.endSegment(s)
+		h.endSegment(slot, s)
 	}
 }
 
-func (h *Head) endSegment(s *series) {
+func (h *Head) hasEndedSegment(slot uint32) bool {
+	return slot/64 < h.ended.Len() && *h.ended.At(slot / 64)&(1<<(slot%64)) != 0
+}
+
+func (h *Head) endSegment(slot uint32, s *series) {
+	h.ended.Grow(h.pool, slot/64+1)
+	*h.ended.At(slot / 64) |= 1 << (slot % 64)
 	h.spill(&s.values, nil)
 	position := h.addPiece(&s.values, positionBytes)[pieceHeader:]
 	binary.LittleEndian.PutUint32(position, s.timeline)
@@ -137,12 +144,13 @@ func (h *Head) Absorb(later *Head) {
 func (h *Head) PointBytes() int64 { return h.timelines.Bytes() + h.pieces.Bytes() }
 
 // Bytes is the Head's memory.
-func (h *Head) Bytes() int64 { return h.series.Bytes() + h.PointBytes() }
+func (h *Head) Bytes() int64 { return h.series.Bytes() + h.ended.Bytes() + h.PointBytes() }
 
 // Free drops every point.
 func (h *Head) Free() {
 	h.series.Free(h.pool)
 	h.timelines.Free(h.pool)
 	h.pieces.Free(h.pool)
+	h.ended.Free(h.pool)
 	*h = Head{pool: h.pool}
 }

@@ -140,7 +140,7 @@ func TestSeriesThatPartWaysAgreeWithPlainLists(t *testing.T) {
 			}
 		}
 		for i := range want {
-			h.PrefetchStreams([]uint32{uint32(i * 50), 1, math.MaxUint32})
+			h.PrefetchStreams([]uint32{uint32(i * 50), 1, math.MaxUint32}, All())
 			requireSamePoints(t, &want[i], h.Stream(earlier.Stream(nil, uint32(i*50)), uint32(i*50)))
 		}
 		earlier.Free()

@@ -23,30 +23,35 @@ func pad(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, 0) }
 
 func parseSegment(stream []byte) (count, valueBytes, timeBytes int, rest []byte) {
 	header := binary.LittleEndian.Uint64(stream)
-	count, timeBytes, valueBytes = int(uint16(header)), int(uint16(header>>16)), int(header>>32)
+	count, timeBytes, valueBytes = int(uint16(header)&^isTail), int(uint16(header>>16)), int(header>>32)
 	return count, valueBytes, timeBytes, stream[segmentHeader+valueBytes+timeBytes+padding:]
 }
 
 // Stream appends a slot's stream to dst, for a Decoder.
-func (h *Head) Stream(dst []byte, slot uint32) []byte { return h.StreamFrom(dst, slot, math.MinInt64) }
+func (h *Head) Stream(dst []byte, slot uint32) []byte { return h.StreamFor(dst, slot, All()) }
 
-// StreamFrom is Stream, but may leave out points that are before minT.
-func (h *Head) StreamFrom(dst []byte, slot uint32, minT int64) []byte {
-	dst, _ = h.stream(dst, slot, minT, math.MaxInt)
+// StreamFor is Stream, but may leave out points that are not needed.
+func (h *Head) StreamFor(dst []byte, slot uint32, need Need) []byte {
+	dst, _ = h.stream(dst, slot, need, math.MaxInt)
 	return dst
 }
 
-// ShortStreamFrom is StreamFrom, but appends nothing and reports false unless that takes a few microseconds at most.
-func (h *Head) ShortStreamFrom(dst []byte, slot uint32, minT int64) (_ []byte, isShort bool) {
-	return h.stream(dst, slot, minT, fewPieces)
+// ShortStreamFor is StreamFor, but appends nothing and reports false unless that takes a few microseconds at most.
+func (h *Head) ShortStreamFor(dst []byte, slot uint32, need Need) (_ []byte, isShort bool) {
+	return h.stream(dst, slot, need, fewPieces)
 }
 
-func (h *Head) stream(dst []byte, slot uint32, minT int64, mostPieces int) (_ []byte, ok bool) {
+func (h *Head) stream(dst []byte, slot uint32, need Need, mostPieces int) (_ []byte, ok bool) {
 	if slot >= h.series.Len() {
 		return dst, true
 	}
 	s := h.series.At(slot)
-	wantsLast := s.count > 0 && !h.timelines.At(s.timeline).endsBefore(minT)
+	if h.tailPoints(slot, need) > 0 {
+		if dst, ok = h.appendTail(dst, s, need); ok {
+			return dst, true
+		}
+	}
+	wantsLast := s.count > 0 && !h.timelines.At(s.timeline).endsBefore(need.MinT)
 	pieces := make([]uint32, 0, fewPieces) // of the segments that are wanted, the last first
 	for at, isWanted := s.values.piece, wantsLast; at != 0; mostPieces-- {
 		if mostPieces == 0 {
@@ -55,7 +60,7 @@ func (h *Head) stream(dst []byte, slot uint32, minT int64, mostPieces int) (_ []
 		piece := slab.BytesFrom(&h.pieces, at)
 		if endsSegment(piece) {
 			number, _ := positionIn(piece)
-			isWanted = !h.timelines.At(number).endsBefore(minT)
+			isWanted = !h.timelines.At(number).endsBefore(need.MinT)
 		}
 		if isWanted {
 			pieces = append(pieces, at)
@@ -92,7 +97,7 @@ func (h *Head) completeSegment(dst []byte, start int, timeline uint32, count uin
 }
 
 // fewPieces is as many as are listed without allocating.
-const fewPieces = 32
+const fewPieces = 96
 
 func endsSegment(piece []byte) bool { return piece[pieceHeader-1] == 0 }
 func bytesOf(piece []byte) []byte   { return piece[pieceHeader:][:piece[pieceHeader-1]] }
@@ -137,8 +142,9 @@ func (h *Head) streamBytes(s *series, pieces []uint32) int {
 	return size
 }
 
-// PrefetchStreams makes Stream quicker for a few slots. It follows their pieces side by side, so that the cache misses overlap.
-func (h *Head) PrefetchStreams(slots []uint32) {
+// PrefetchStreams makes StreamFor quicker for a few slots. It follows their pieces side by side, so that the cache misses overlap.
+func (h *Head) PrefetchStreams(slots []uint32, need Need) {
+	const fewestPointsPerPiece = 4
 	h.PrefetchAppend(slots)
 	pieces, timelines := make([]uint32, 0, 64), make([]uint32, 0, 32)
 	for _, slot := range slots {
@@ -152,7 +158,14 @@ func (h *Head) PrefetchStreams(slots []uint32) {
 	for _, number := range timelines {
 		pieces = h.prefetchPiece(pieces, h.timelines.At(number).steps.piece)
 	}
-	for depth := 0; depth < fewPieces && len(pieces) > 0; depth++ {
+	// Neighbours in a read are mostly alike, so the first and the last stand for all.
+	deepest := fewPieces
+	if len(slots) > 0 && len(timelines) == len(slots) {
+		if first, last := h.tailPoints(slots[0], need), h.tailPoints(slots[len(slots)-1], need); min(first, last) > 0 {
+			deepest = max(first, last) / fewestPointsPerPiece
+		}
+	}
+	for depth := 0; depth < deepest && len(pieces) > 0; depth++ {
 		earlier := pieces[:0]
 		for _, at := range pieces {
 			earlier = h.prefetchPiece(earlier, binary.LittleEndian.Uint32(slab.BytesFrom(&h.pieces, at)))
@@ -203,8 +216,12 @@ func (d *Decoder) Next(p *chunk.Points) {
 		if len(p.H) > 0 {
 			p.H = append(p.H, make([][]byte, count)...)
 		}
-		decodeValues(p, at, d.rest[segmentHeader:], valueBytes)
-		decodeTimes(p.T[at:], d.rest[segmentHeader+valueBytes:], timeBytes)
+		if binary.LittleEndian.Uint16(d.rest)&isTail != 0 {
+			decodeTail(p, at, d.rest[segmentHeader:])
+		} else {
+			decodeValues(p, at, d.rest[segmentHeader:], valueBytes)
+			decodeTimes(p.T[at:], d.rest[segmentHeader+valueBytes:], timeBytes)
+		}
 		done += max(count, valueBytes)
 		d.rest = rest
 	}
