@@ -37,6 +37,9 @@ func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 	got, seen := answer{}, map[model.SeriesID]bool{}
 	var samples Samples
 	for i := range set.Len() {
+		if i%(2*PrefetchBatch) == set.Len()%2 { // So some series are read ahead, and some are not.
+			set.ReadAhead(i, min(i+PrefetchBatch, set.Len()), &samples)
+		}
 		l := set.Labels(i, nil)
 		assert.True(t, idOf(sel.Tenant, l) == set.ID(i) && !seen[set.ID(i)], "%s has the wrong ID, or comes twice", l)
 		seen[set.ID(i)] = true
