@@ -186,9 +186,6 @@ func (s *Splitter) evaluatePair(ctx context.Context, p *pair.Pair) error {
 
 // byColumns fills the steps from one up to another, if columns can hold the points that their windows are cut from.
 func (s *Splitter) byColumns(ctx context.Context, from, to int, points *chunk.Points) (ok bool, _ error) {
-	if s.window.Func == "irate" {
-		return false, nil
-	}
 	c := &s.columns
 	if ok, err := c.fill(points); !ok || len(c.times) < 2 {
 		return ok, err

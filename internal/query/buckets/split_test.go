@@ -106,8 +106,8 @@ func cellsOf(s *Splitter) map[cell]uint64 {
 
 func TestColumnsGiveTheBitsOfPrometheussRate(t *testing.T) {
 	r, byColumns := rand.New(rand.NewPCG(1, 1)), 0
-	for range 100 {
-		w := kernel.Window{Func: among(r, "rate", "increase"), Range: among[int64](r, 31_000, 60_000, 300_000), Offset: among[int64](r, 0, 7000)}
+	for range 150 {
+		w := kernel.Window{Func: among(r, "rate", "increase", "irate"), Range: among[int64](r, 31_000, 60_000, 300_000), Offset: among[int64](r, 0, 7000)}
 		g := kernel.Grid{Start: r.Int64N(400_000), Step: among[int64](r, 15_000, 40_000), Count: among(r, 1, 7, 45)}
 		unlimited := func(int64) error { return nil }
 		s := NewSplitter(w, g, unlimited)
@@ -137,5 +137,5 @@ func TestColumnsGiveTheBitsOfPrometheussRate(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, byColumns, 400)
+	require.Greater(t, byColumns, 600)
 }

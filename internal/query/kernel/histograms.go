@@ -29,7 +29,7 @@ func (o Op) OfHistogram(count, sum float64) float64 {
 	return sum / count
 }
 
-// ColumnRates is the rate or the increase of a native histogram whose count, sum and buckets are each a column of floats.
+// ColumnRates is the rate, the increase or the irate of a native histogram whose count, sum and buckets are each a column of floats.
 // That differs from so many counters in two ways. All columns are reset when any is, and all are stretched by the count's
 // factor. So the windows and their factors are found once. It is not safe for concurrent use.
 type ColumnRates struct {
@@ -38,7 +38,7 @@ type ColumnRates struct {
 	resets []int32
 }
 
-// NewColumnRates returns the ColumnRates for a rate or an increase.
+// NewColumnRates returns the ColumnRates for a rate, an increase or an irate.
 func NewColumnRates(w Window) *ColumnRates { return &ColumnRates{s: NewWindowEvaluator(w, Grid{})} }
 
 // Begin starts on a histogram, given its times, of which there is one at least, its counts, and the
@@ -47,13 +47,16 @@ func (c *ColumnRates) Begin(g Grid, t []int64, counts []float64, resets []int32)
 	s := c.s
 	s.grid, s.t, s.v, s.effort = g, t, counts, 0
 	s.findBounds()
+	c.resets = append(append(c.resets[:0], resets...), math.MaxInt32)
+	if s.window.Func == "irate" {
+		return nil
+	}
 	if len(resets) > maxEffort/g.Count {
 		if err := s.spend(1); err != nil {
 			return err
 		}
 	}
 	s.findFactors()
-	c.resets = append(append(c.resets[:0], resets...), math.MaxInt32)
 	s.again = s.withResets(c.resets)
 	c.eachWithResets(counts, func(i int, rise float64) {
 		b := s.bounds[i]
@@ -65,9 +68,28 @@ func (c *ColumnRates) Begin(g Grid, t []int64, counts []float64, resets []int32)
 // Evaluate fills a row from one of the histogram's columns.
 func (c *ColumnRates) Evaluate(column, row []float64) {
 	s := c.s
+	if s.window.Func == "irate" {
+		c.irate(column, row)
+		return
+	}
 	s.stretching.values.pick(s.level, column, s.bounds)
 	s.stretchRises(row)
 	c.eachWithResets(column, func(i int, rise float64) { row[i] = rise * s.stretching.factors[i] })
+}
+
+func (c *ColumnRates) irate(column, row []float64) {
+	t, resets := c.s.t, c.resets
+	for i, b := range c.s.bounds {
+		if row[i] = Absent(); b.hi-b.lo < 2 {
+			continue
+		}
+		last := b.hi - 1
+		rise := column[last]
+		if resets = after(resets, last-1); resets[0] != last {
+			rise -= column[last-1]
+		}
+		row[i] = rise / seconds(t[last]-t[last-1])
+	}
 }
 
 // eachWithResets gives a column's rise at each step whose window may have a reset.

@@ -23,6 +23,7 @@ var (
 	functions = []string{
 		"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time",
 		"first_over_time", "ts_of_first_over_time", "ts_of_last_over_time", "deriv", "predict_linear", "stddev_over_time", "stdvar_over_time", "integral",
+		"mad_over_time",
 	}
 	aggregations = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
 )
@@ -102,7 +103,7 @@ func TestCompensatedWindowsMatchPrometheusAtAnyMagnitude(t *testing.T) {
 		for at := int64(0); at < 600_000; at += 1 + random.Int64N(int64(10_000)<<random.IntN(5)) {
 			times, values = append(times, at), append(values, scale*random.NormFloat64()*[]float64{0, 1e-9, 1, 50}[random.IntN(4)])
 		}
-		for _, name := range []string{"stddev_over_time", "stdvar_over_time", "integral"} {
+		for _, name := range []string{"stddev_over_time", "stdvar_over_time", "integral", "mad_over_time"} {
 			requireAsPrometheus(t, kernel.Window{Func: name, Range: 120_000}, kernel.Grid{Start: 0, Step: 30_000, Count: 1 + random.IntN(21)}, times, values)
 		}
 	}

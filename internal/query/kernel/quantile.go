@@ -7,15 +7,43 @@ import (
 	"slices"
 )
 
-// quantile is quantile_over_time. It keeps the window sorted as it slides. Prometheus's
-// function sorts a fresh copy at each step, and its garbage would slow the whole node.
+// quantile is quantile_over_time.
 func (s *WindowEvaluator) quantile(row []float64) error {
-	// Moving a value into its place costs little beside a search, until windows are long.
-	const effortPerPoint, movesPerEffort = 6, 128
 	q := s.window.Args[0]
 	if !(q >= 0 && q <= 1) {
 		return ErrNeedsEngine // for the engine's warning
 	}
+	return s.fillFromSorted(row, func(sorted []float64) float64 { return interpolate(sorted, q) })
+}
+
+// medianDeviation is mad_over_time. The deviations rise to either side of the median, so they are merged, and not sorted.
+func (s *WindowEvaluator) medianDeviation(row []float64) error {
+	if slices.ContainsFunc(s.v, func(v float64) bool { return !(math.Abs(v) < huge) }) {
+		return s.callPrometheus(row) // Some deviation may be NaN.
+	}
+	const pointsPerEffort = 4
+	return s.fillFromSorted(row, func(sorted []float64) float64 {
+		s.effort += len(sorted) / pointsPerEffort
+		median := interpolate(sorted, 0.5)
+		above, _ := slices.BinarySearch(sorted, median)
+		below := above - 1
+		var middle [2]float64
+		for range len(sorted)/2 + 1 {
+			if above == len(sorted) || (below >= 0 && median-sorted[below] < sorted[above]-median) {
+				middle[0], middle[1], below = middle[1], median-sorted[below], below-1
+			} else {
+				middle[0], middle[1], above = middle[1], math.Abs(sorted[above]-median), above+1
+			}
+		}
+		return interpolate(middle[len(sorted)%2:], 0.5)
+	})
+}
+
+// fillFromSorted fills a row from the values of each window that has some. It keeps the window sorted as it slides.
+// Prometheus's functions sort a fresh copy at each step, and their garbage would slow the whole node.
+func (s *WindowEvaluator) fillFromSorted(row []float64, valueOf func(sorted []float64) float64) error {
+	// Moving a value into its place costs little beside a search, until windows are long.
+	const effortPerPoint, movesPerEffort = 6, 128
 	// The two zeros compare equal, so only a fresh sort puts them in Prometheus's order.
 	sortsAfresh := slices.ContainsFunc(s.v, isNegativeZero)
 	sorted := s.sorted[:0]
@@ -42,7 +70,7 @@ func (s *WindowEvaluator) quantile(row []float64) error {
 		}
 		row[i] = Absent()
 		if len(sorted) > 0 {
-			row[i] = interpolate(sorted, q)
+			row[i] = valueOf(sorted)
 		}
 	}
 	return nil

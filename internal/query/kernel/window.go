@@ -111,7 +111,9 @@ func (w Window) loop() func(*WindowEvaluator, []float64) error {
 		return (*WindowEvaluator).deviate
 	case "integral":
 		return (*WindowEvaluator).integrate
-	case "idelta", "mad_over_time", "ts_of_max_over_time", "ts_of_min_over_time":
+	case "mad_over_time":
+		return (*WindowEvaluator).medianDeviation
+	case "idelta", "ts_of_max_over_time", "ts_of_min_over_time":
 		return (*WindowEvaluator).callPrometheus
 	}
 	return nil
