@@ -22,7 +22,7 @@ import (
 // only those fail once they have been closed.
 func TestReadingAheadGivesThePointsThatTheSetHad(t *testing.T) {
 	const hosts, interval = 2*PrefetchBatch + 5, 1000
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		rng := rand.New(rand.NewPCG(seed, 7))
 		blocks, dir := newBlockStore(t, unsynced{vfs.OS(t.TempDir())}, nil)
 		store := New(Config{Blocks: blocks, BlockDuration: time.Minute})
@@ -48,7 +48,7 @@ func TestReadingAheadGivesThePointsThatTheSetHad(t *testing.T) {
 					}
 				}
 			}
-			if host, from := rng.IntN(hosts), now-rng.Int64N(200)*interval; rng.IntN(3) == 0 {
+			if host, from := rng.IntN(hosts), now-rng.Int64N(1<<rng.IntN(9))*interval; rng.IntN(3) == 0 {
 				d := &Deletion{ID: uint64(round), Tenant: "a", Selectors: [][]*labels.Matcher{everything("a", "host", fmt.Sprint(host)).Matchers}, MinT: from, MaxT: now}
 				require.NoError(t, sh.Prepare(t.Context(), d))
 				sh.Delete(d)
