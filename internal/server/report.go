@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
@@ -119,14 +120,10 @@ func (n *node) exportGauges() {
 		}
 		return 0
 	})
-	gauge("tidemark_tokens_expiring", "Tokens that will expire within a week.", func() (count int64) {
+	gauge("tidemark_tokens_expiring", "Tokens that will expire within a week.", func() int64 {
 		now := n.time.Now()
-		for _, t := range n.catalog.Tokens() {
-			if !t.ExpiredAt(now) && t.ExpiredAt(now.AddDate(0, 0, 7)) {
-				count++
-			}
-		}
-		return count
+		soon := now.AddDate(0, 0, 7)
+		return int64(len(n.catalog.TokensThat(func(t catalog.Token) bool { return !t.ExpiredAt(now) && t.ExpiredAt(soon) })))
 	})
 	gauge("tidemark_external_url_missing", "1 if this node needs an --external-url.", func() int64 {
 		if n.lacksExternalURL() {

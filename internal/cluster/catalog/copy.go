@@ -219,8 +219,18 @@ func (c *Catalog) Revoked(id string) bool {
 }
 
 // Tokens returns all tokens, oldest first.
-func (c *Catalog) Tokens() []Token {
-	all := read(c, func(s *state) []Token { return slices.Collect(maps.Values(s.Tokens)) })
+func (c *Catalog) Tokens() []Token { return c.TokensThat(func(Token) bool { return true }) }
+
+// TokensThat is Tokens for those that match, which spares copying and sorting tens of thousands. match must not call the Catalog.
+func (c *Catalog) TokensThat(match func(Token) bool) []Token {
+	all := read(c, func(s *state) (all []Token) {
+		for _, t := range s.Tokens {
+			if match(t) {
+				all = append(all, t)
+			}
+		}
+		return all
+	})
 	slices.SortFunc(all, func(a, b Token) int { return cmp.Or(cmp.Compare(a.CreatedAt, b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
 	return all
 }

@@ -38,10 +38,8 @@ func (c *Catalog) NoteTagKeys(ctx context.Context, t *tenant.Tenant, keys tenant
 // Those go by stored labels.
 func (c *Catalog) SelectsByStored(t *tenant.Tenant, names []string) bool {
 	used := t.Settings.LabelsInRules()
-	for _, token := range c.Tokens() {
-		if token.Tenant == t.ID {
-			used = append(used, token.labelsInSelector()...)
-		}
+	for _, token := range c.TokensThat(func(token Token) bool { return token.Tenant == t.ID }) {
+		used = append(used, token.labelsInSelector()...)
 	}
 	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(used, name) })
 }

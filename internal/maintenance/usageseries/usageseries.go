@@ -60,10 +60,8 @@ func (cfg Config) round(ctx context.Context, before map[string][]catalog.Token) 
 	asked := statuspoll.Request{AllTenants: true, First: led[0].ID, Last: led[len(led)-1].ID}
 	groups := statuspoll.Poll(ctx, cfg.Network, cfg.Catalog.Members(), asked).Groups()
 	tokens := map[string][]catalog.Token{}
-	for _, token := range cfg.Catalog.Tokens() {
-		if token.ExpiresAt != 0 {
-			tokens[token.Tenant] = append(tokens[token.Tenant], token)
-		}
+	for _, token := range cfg.Catalog.TokensThat(func(t catalog.Token) bool { return t.ExpiresAt != 0 }) {
+		tokens[token.Tenant] = append(tokens[token.Tenant], token)
 	}
 	var writes errgroup.Group
 	writes.SetLimit(concurrentWrites)
