@@ -286,9 +286,15 @@ func (p pendingReports) due(now int64, committed []int64) (due []pendingReport) 
 // about to lead.
 func addReports(messages map[rpc.NodeID]*message, reports []pendingReport, placement Placement) {
 	var touched []*message
-	for _, m := range messages { // A tenant's replicas are on about two dozen nodes.
-		share := min(len(reports), 24*len(reports)/len(messages))
-		m.reports, m.reportTargets = slices.Grow(m.reports, share), slices.Grow(m.reportTargets, 5*share)
+	const usualReplicas = 3
+	copies, targets := 0, 0
+	for i := range reports {
+		replicas := usualReplicas * len(reports[i].partitions)
+		copies, targets = copies+min(replicas, len(messages)), targets+replicas
+	}
+	for _, m := range messages { // Some nodes get more than their share.
+		m.reports = slices.Grow(m.reports, min(len(reports), copies*3/2/len(messages)))
+		m.reportTargets = slices.Grow(m.reportTargets, (copies+targets)*3/2/len(messages))
 	}
 	for _, r := range reports {
 		touched = touched[:0]
