@@ -83,6 +83,7 @@ func (v View) Owned(dst []Doc, p model.Partition) []Doc {
 
 // Refs appends the Ref of each doc to dst.
 func (v View) Refs(dst []Ref, docs []Doc) []Ref {
+	dst = slices.Grow(dst, len(docs))
 	v.each(docs, func(d Doc) { dst = append(dst, v.docs.refOf(d)) })
 	return dst
 }
