@@ -135,8 +135,13 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 			byTenant[t.number] = append(byTenant[t.number], i)
 		}
 	}
-	for _, own := range byTenant {
+	// Most rows have been written since all of their tenant's selections ended.
+	latest := make([]uint32, len(byTenant))
+	for number, own := range byTenant {
 		slices.SortFunc(own, func(a, b int) int { return cmp.Compare(selections[a].Via, selections[b].Via) })
+		for _, i := range own {
+			latest[number] = max(latest[number], seconds(selections[i].To))
+		}
 	}
 	tallies, wholes := make([]seriestable.Tally, len(selections)), make([]seriestable.Tally, len(byTenant))
 	count := func(rec *seriestable.Trail, n int, own []int, via uint32) {
@@ -154,7 +159,7 @@ func (sh *Shard) CountRunning(selections []WrittenSeries) []int {
 		if len(own) == 0 || rec.Forgotten() {
 			continue
 		}
-		if wholes[rec.Tenant].AddRun(rec, n, false); rec.Running() {
+		if wholes[rec.Tenant].AddRun(rec, n, false); rec.At <= latest[rec.Tenant] && rec.Running() {
 			count(rec, n, own, 0)
 			count(rec, n, own, max(rec.Via&^model.SourceMayDrop, 1))
 			count(rec, n, own, model.WithSites(rec.Via))
