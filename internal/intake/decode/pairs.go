@@ -18,8 +18,17 @@ func (b *Builder) nameHalves() {
 	if name == "" || b.rules.Verbatim {
 		return
 	}
+	var unpaired uint32 // an origin without the label
 	for i := range b.Series {
-		b.Series[i].Labels = b.asHalf(b.Series[i].Labels)
+		s := &b.Series[i]
+		if s.Origin != 0 && s.Origin == unpaired {
+			continue
+		}
+		// A name of one byte leaves the length as it was.
+		size := len(s.Labels)
+		if s.Labels = nameHalf(s.Labels, name); len(s.Labels) == size && len(name) > len(model.HalfLabel) {
+			unpaired = s.Origin
+		}
 	}
 	// No target gives its own series a reserved name.
 	if !strings.HasPrefix(name, "__") && b.hasSeveralHalves() {
