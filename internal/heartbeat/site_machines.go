@@ -48,6 +48,8 @@ type survey struct {
 	hasLast, lastIsShared bool
 
 	jobs []surveyedJob
+	// namesRoom is for the first job's names.
+	namesRoom []machineNames
 	// takenFrom has the last address of each machine that has just moved here.
 	takenFrom []uint16
 	lastTaken machineID
@@ -126,6 +128,9 @@ func (v *survey) add(labels model.Labels) {
 			return
 		}
 		i, v.jobs = len(v.jobs), append(v.jobs, surveyedJob{key: key})
+		if i == 0 {
+			v.jobs[0].names = v.namesRoom
+		}
 	}
 	job := &v.jobs[i]
 	if kindOf(labels.Get("__name__")) == probeMetric {

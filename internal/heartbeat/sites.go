@@ -51,6 +51,8 @@ type site struct {
 type sites struct {
 	// hints has what is remembered of every sender. There may be millions, and to lose a hint costs one request's time.
 	hints lookalikes
+	// requests has empty readRequests.
+	requests sync.Pool
 
 	mu       sync.Mutex
 	known    map[entrance]map[string]*site // by origin
@@ -92,6 +94,7 @@ func (s *sites) of(e entrance, address string, r *readRequest, now int64) (sourc
 		}
 	}
 	v := survey{hints: &s.hints, entrance: e.hash(""), origin: e.hash(origin), hasAddress: address != "", minute: uint8(now / minute)}
+	v.jobs, v.namesRoom = r.jobRoom[:0], r.namesRoom[:0]
 	v.read(r)
 	if !isPlace && v.showsLoneHost(sample, r) {
 		return e.source, nil

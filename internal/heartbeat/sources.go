@@ -65,7 +65,8 @@ func (s *Sender) addressOf(a Addressing) string {
 
 // senderOf returns the source and the machine of a request that has been read.
 func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
-	r := &readRequest{batch: batch}
+	r := s.sites.beginReading(batch)
+	defer s.sites.endReading(r)
 	if source = f.source; f.entrance != "" {
 		var left []string
 		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, r, s.mono())

@@ -192,6 +192,24 @@ type readRequest struct {
 	// ofAll and ofSample are nil until then, and room holds them if they are few.
 	ofAll, ofSample []model.Labels
 	room            [2][sampledSeries]model.Labels
+	// These are for its survey, which seldom finds a second job.
+	jobRoom   [1]surveyedJob
+	namesRoom [leastMachines]machineNames
+}
+
+// beginReading returns a readRequest, which is valid until endReading.
+func (s *sites) beginReading(batch []model.Series) *readRequest {
+	r, ok := s.requests.Get().(*readRequest)
+	if !ok {
+		r = new(readRequest)
+	}
+	r.batch = batch
+	return r
+}
+
+func (s *sites) endReading(r *readRequest) {
+	*r = readRequest{}
+	s.requests.Put(r)
 }
 
 func (r *readRequest) sampleSpecimens() []model.Labels {
