@@ -96,22 +96,27 @@ type RequestHasher struct {
 	origin uint32
 	// bits are those of ofOrigin in the high word of that first series.
 	bits, ofOrigin uint64
+	// halfBytes is the size of its HalfLabel, if it has one.
+	halfBytes int
 }
 
 // IDOf returns the ID of a series' labels.
 func (h *RequestHasher) IDOf(s *Series) (id SeriesID) {
 	if s.Origin != 0 && s.Origin == h.origin {
-		sum := xxh3.Hash128Seed(s.Labels, h.seed)
-		return SeriesID{Hi: sum.Hi&^h.ofOrigin | h.bits, Lo: sum.Lo}
+		sum := xxh3.Hash128Seed(s.Labels[:len(s.Labels)-h.halfBytes], h.seed)
+		id.Hi = sum.Hi&^h.ofOrigin | h.bits
+		id.Lo = sum.Lo ^ id.scrambledRank()
+		return id
 	}
 	id, h.ofOrigin = h.id(s.Labels)
-	if h.origin, h.bits = s.Origin, id.Hi&h.ofOrigin; id.IsHalf() {
-		h.origin = 0 // Its hash is not of all its labels.
+	h.origin, h.bits, h.halfBytes = s.Origin, id.Hi&h.ofOrigin, 0
+	if s.Origin != 0 && id.IsHalf() {
+		h.halfBytes = len(s.Labels) - len(s.Labels.WithoutHalf())
 	}
 	return id
 }
 
-// id also says which bits of the high word follow from the origin's labels alone, unless the series is a half.
+// id also says which bits of the high word follow from the origin's labels alone.
 func (h Hasher) id(l Labels) (id SeriesID, ofOrigin uint64) {
 	sum := xxh3.Hash128Seed(l, h.seed)
 	ofOrigin = halfBit | deltaBit
@@ -141,7 +146,8 @@ func (h Hasher) id(l Labels) (id SeriesID, ofOrigin uint64) {
 				id.Hi |= deltaBit
 			}
 		case HalfLabel:
-			id = h.ID(l.WithoutHalf())
+			id, ofOrigin = h.id(l.WithoutHalf())
+			ofOrigin |= rankBits
 			id.Hi = id.Hi&^rankBits | xxh3.HashSeed(value, h.seed)&rankBits | halfBit
 			id.Lo ^= id.scrambledRank()
 		}
