@@ -41,4 +41,4 @@ Another seed got `conflicting_senders`, as its Agent began or ceased to add its 
 - Between two requests of one flush, a dashboard can still see both series. That is beyond the watermark, as with any sender's change of labels.
 - Another sender's series of such a host, with its own value for one of the host's keys, is renamed once when the Agent is first seen to add its tags.
 
-No real Agent was run. [W600](bugs/w600-a-flush-before-its-announcement.md) is what is left.
+No real Agent was run. A flush that comes before its announcement [has since been covered](bugs/w600-a-flush-before-its-announcement.md).

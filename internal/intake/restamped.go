@@ -27,12 +27,14 @@ type flush struct {
 	oldest, newest int64
 	// metrics is nil unless some host's stamps were known to be changing.
 	metrics map[string]bool
+	// shared is sharedTags, if the flush may have tags that have not been announced.
+	shared map[string][]succession.Tag
 }
 
 // noteFlush comes before the storing of the builder's series.
 func (r *request) noteFlush(b *decode.Builder) {
 	t := r.tenant
-	if !r.Datadog || !t.Settings.DatadogHostTags || len(t.Learned)+len(t.TagKeys.OfHosts) == 0 {
+	if !r.Datadog || !t.Settings.DatadogHostTags || (len(t.Learned)+len(t.TagKeys.OfHosts) == 0 && !b.SignHasOtherTags) {
 		return
 	}
 	r.flush = flush{hosts: map[string]bool{}, oldest: b.Oldest, newest: b.Newest}
@@ -41,6 +43,9 @@ func (r *request) noteFlush(b *decode.Builder) {
 		if host := b.Series[i].Labels.Get(model.HostLabel); !bytes.Equal(host, last) {
 			last, r.flush.hosts[string(host)] = host, true
 		}
+	}
+	if b.SignHasOtherTags || r.isJustRenamed() {
+		r.flush.shared = r.sharedTags(b)
 	}
 	if len(r.restamped(t)) > 0 {
 		r.flush.metrics = map[string]bool{}
@@ -91,27 +96,43 @@ func (in *Intake) endByStored(ctx context.Context, r *request) error {
 	if len(hosts) == 0 {
 		return nil
 	}
-	matchers := []*labels.Matcher{matchAny(model.HostLabel, slices.Collect(maps.Keys(hosts)))}
-	// The request with the sign also answers for those of its flush that came before the host was stamped.
-	if f.metrics != nil && !f.metrics[decode.AgentsSign] {
-		matchers = append(matchers, matchAny(model.MetricName, slices.Collect(maps.Keys(f.metrics))))
+	periods, rules := map[string][]succession.Period{}, in.rulesFor(r, nil)
+	for host, stamps := range hosts {
+		periods[host] = periodsOf(stamps, &rules)
 	}
-	reach := tenant.RenamingLasts.Milliseconds()
-	found, err := in.readStored(ctx, r, f.oldest-reach, f.newest+reach, matchers...)
+	// The request with the sign also answers for those of its flush that came before the host was stamped.
+	if f.metrics[decode.AgentsSign] {
+		return in.endByPeriods(ctx, r, periods, nil)
+	}
+	return in.endByPeriods(ctx, r, periods, slices.Collect(maps.Keys(f.metrics)))
+}
+
+// endByPeriods ends the series of some metrics, or with nil of all, that some hosts' changes of tags have renamed.
+func (in *Intake) endByPeriods(ctx context.Context, r *request, periods map[string][]succession.Period, metrics []string) error {
+	f, reach := &r.flush, tenant.RenamingLasts.Milliseconds()
+	byHost, err := in.readByHost(ctx, r, f.oldest-reach, f.newest+reach, slices.Collect(maps.Keys(periods)), metrics)
 	if err != nil {
 		return err
 	}
+	var endings []model.Series
+	for host, own := range periods {
+		endings = append(endings, succession.Endings(byHost[host], own, f.oldest-reach/2, f.newest+reach/2)...)
+	}
+	return in.endRenamed(ctx, r, endings)
+}
+
+func (in *Intake) readByHost(ctx context.Context, r *request, minT, maxT int64, hosts, metrics []string) (map[string][]model.Series, error) {
+	matchers := []*labels.Matcher{matchAny(model.HostLabel, hosts)}
+	if metrics != nil {
+		matchers = append(matchers, matchAny(model.MetricName, metrics))
+	}
+	found, err := in.readStored(ctx, r, minT, maxT, matchers...)
 	byHost := map[string][]model.Series{}
 	for _, s := range found {
 		host := string(s.Labels.Get(model.HostLabel))
 		byHost[host] = append(byHost[host], s)
 	}
-	var endings []model.Series
-	rules := in.rulesFor(r, nil)
-	for host, stamps := range hosts {
-		endings = append(endings, succession.Endings(byHost[host], periodsOf(stamps, &rules), f.oldest-reach/2, f.newest+reach/2)...)
-	}
-	return in.endRenamed(ctx, r, endings)
+	return byHost, err
 }
 
 func periodsOf(stamps tenant.Learned, rules *decode.Rules) []succession.Period {

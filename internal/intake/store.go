@@ -66,6 +66,9 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		if err := in.endRestamped(ctx, r); err != nil {
 			return Written{}, err
 		}
+		if err := in.endUnannounced(ctx, r); err != nil {
+			return Written{}, err
+		}
 		if !j.builder.HasMoreParts() {
 			break
 		}

@@ -26,6 +26,8 @@ type Learned struct {
 	// ApartFrom, unless 0, is the time from which a delta that was sent with one of the tags is no retry of one that was
 	// sent without. Earlier ones may have been stored by a release that did not tell them apart.
 	ApartFrom int64 `json:"apart_from,omitempty"`
+	// RenamedAt, from cluster version 11, is when the host's Agent last began to add tags that it had not announced, or 0.
+	RenamedAt int64 `json:"renamed_at,omitempty"`
 }
 
 // AddedByAgent is among the tags of a host whose Agent adds them to its series at times. It becomes no label.
@@ -54,7 +56,7 @@ func (l Learned) Announce(tags []string, at int64) Learned {
 	if !slices.Equal(l.Tags, tags) {
 		former = append(former, FormerTags{Tags: l.Tags, Until: TagsApplyFrom(at)})
 	}
-	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):], ApartFrom: l.ApartFrom}
+	return Learned{Tags: tags, UsedAt: at, Former: former[max(0, len(former)-mostFormer):], ApartFrom: l.ApartFrom, RenamedAt: l.RenamedAt}
 }
 
 // ResumedAt returns the entry of a backup that was taken at one time, for a tenant in which the host may have been writing

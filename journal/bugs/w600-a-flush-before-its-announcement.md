@@ -1,24 +1,33 @@
-# W600: a flush that overtakes the announcement of its tags doubles a sum
+# W600: a flush that overtook the announcement of its tags doubled a sum
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+## How it showed
 
-Cause: Series that have ended
-
-**This bug is open.**
-
-## Known issue
-
-If a Datadog Agent with `expected_tags_duration` is restarted with other tags, and its first flush is stored before their announcement, sums count its series twice until the flush after the announcement. That flush mends the past, but not what rules have recorded.
+It was found by reading, while [series were made to end by what is stored](../ending-by-what-is-stored.md). If a Datadog Agent with `expected_tags_duration` was restarted with other tags, and its first flush was stored before their announcement, sums counted its series twice until the flush after the announcement. That flush mended the past, but not what rules had recorded.
 
 ## The cause
 
-It was found by reading, while [series were made to end by what is stored](../ending-by-what-is-stored.md). Until the announcement, the new tags look like any program's own, and a program's new tag ends no series.
-An Agent announces as it starts, so this should take an announcement that has failed while the flush has not. No real Agent was run.
+Until the announcement, the new tags looked like any program's own, and a program's new tag ends no series.
 
-The Agent's own series could tell, since it is renamed by the same tags. But a new version, or a container's tags, rename it too.
+## The fix
+
+The Agent's own series, `datadog.agent.running`, is renamed by the same tags, so its stored points give the periods that the catalog lacks. The same code then ends the twins.
+
+We had rejected that because a new version, or a container's tags, rename it too. But nothing needs to tell those apart. No stamp is changed, and a series ends only if a twin begins that differs in just the tags that the Agent has gained or lost.
+
+A request reads the Agent's series only if it has that series, and all its series of the host share a tag that is neither a stamp nor the Agent's version. So a healthy flush reads nothing. If the Agent has gained that tag, the request notes the time in the catalog, and is answered a second later. For ten minutes the host's other requests look too.
+
+| Option | Why not |
+|---|---|
+| Answer 503 until the announcement has come | It may never come, and a bound only puts off the wrong sum |
+| Take the shared tags for the announcement | A container's tags would be stamped on every series |
+| No note in the catalog: the other requests look if they create a series | Built first. A host that goes back to its former tags creates none. With two more faults, below, it failed 6 of 96 seeds |
+
+The first version also passed over a host that the same request stamped with its last announcement, and took an Agent that went back after one flush for two Agents with one name. Two must now take turns twice. Until then each can end the other's twins for one flush.
+
+Before the upgrade is finalized, or while the catalog is full or out of reach, there is no note. A request that comes after the Agent's own is then mended by the next flush. No real Agent was run.
 
 ## The tests
 
-`TestAFlushThatOvertakesTheAnnouncementOfItsTagsDoublesNoSum` in `test/cluster` is marked as expected to fail. `TestTheNextFlushMendsOneThatHasOvertakenTheAnnouncementOfItsTags` passes.
+`TestEachSeriesCountsOnceThoughAnAgentFlushesBeforeItAnnounces` in `test/cluster` is the oracle, and passed 160 seeds. `TestOnlyTagsThatAnAgentGainsItselfEndASeriesBeforeTheirAnnouncement` has the other side.

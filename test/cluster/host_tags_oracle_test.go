@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 var agentsSeed = flag.Uint64("agents.seed", 0, "the first seed of the Agents that change their tags")
@@ -74,6 +72,15 @@ func (a *restartingAgent) requireEachCountsOnce(at int64) {
 
 func TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags(t *testing.T) {
 	t.Parallel()
+	restartAgents(t, false)
+}
+
+func TestEachSeriesCountsOnceThoughAnAgentFlushesBeforeItAnnounces(t *testing.T) {
+	t.Parallel()
+	restartAgents(t, true)
+}
+
+func restartAgents(t *testing.T, announceLate bool) {
 	const seeds, runs = 8, 3
 	var urls []string
 	for _, node := range start(t, 3).Nodes {
@@ -91,10 +98,19 @@ func TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags(t *testing.T) {
 			team{t, urls[0], id}.must("PUT", "/admin/tenants/"+id, keepRule)
 			a.programs = slices.DeleteFunc(a.programs, func(own []string) bool { return slices.Contains(own, "env:test") || len(own) > 1 })
 		}
-		for range runs {
+		for run := range runs {
 			tags := tagSets[a.IntN(len(tagSets)-int(seed%2))]
+			isLate := announceLate && run > 0
+			if isLate {
+				for range 1 + a.IntN(2) {
+					a.flush(tags)
+				}
+			}
 			t.Log("announces", tags)
 			a.announce("a", tags...)
+			if isLate {
+				a.flush(tags)
+			}
 			for range a.IntN(3) {
 				a.flush(tags)
 			}
@@ -121,9 +137,6 @@ func TestEachSeriesCountsOnceHoweverAnAgentChangesAndAddsItsTags(t *testing.T) {
 
 func TestAFlushThatOvertakesTheAnnouncementOfItsTagsDoublesNoSum(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "W600", "both series count") {
-		return
-	}
 	d := datadogTeam{t: t, url: start(t, 1).Nodes[0].URL}
 	d.announce("a", "release:1")
 	d.agentFlush(time.Now().Unix(), []string{"release:1"})
@@ -143,4 +156,20 @@ func TestTheNextFlushMendsOneThatHasOvertakenTheAnnouncementOfItsTags(t *testing
 	next := max(at, time.Now().Unix()) + 15
 	d.agentFlush(next, []string{"release:2"})
 	require.Equal(t, []string{"50", "50"}, []string{d.sum("queue", at), d.sum("queue", next)})
+}
+
+// Each is the first tag that its tenant hears of, or is no tag of the host.
+func TestOnlyTagsThatAnAgentGainsItselfEndASeriesBeforeTheirAnnouncement(t *testing.T) {
+	t.Parallel()
+	base, now := start(t, 1).Nodes[0].URL, time.Now().Unix()
+	first, program := datadogTeam{t, base, []string{"X-Scope-OrgID", "first"}}, datadogTeam{t, base, []string{"X-Scope-OrgID", "program"}}
+	first.agentFlush(now-15, nil)
+	first.agentFlush(now, []string{"env:prod"})
+	require.Equal(t, "50", first.sum("queue", now), "both series count")
+
+	program.announce("a", "release:1")
+	program.agentFlush(now-15, []string{"release:1"})
+	program.flush("a", now+5, "release:2")
+	program.agentFlush(now+6, []string{"release:1"}, "release:3")
+	require.Equal(t, "150", program.sum("queue", now+6), "a program's own tag has ended a series")
 }

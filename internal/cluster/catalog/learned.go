@@ -9,6 +9,7 @@ import (
 )
 
 // LearnLabels adds to a tenant's learned labels, or replaces some, unless that tenant has been deleted since.
+// An entry with a RenamedAt leaves the tags as they are.
 type LearnLabels struct {
 	Tenant     string               `json:"tenant"`
 	Generation uint64               `json:"generation,omitempty"`
@@ -26,8 +27,11 @@ func (s *state) learnLabels(c LearnLabels) error {
 	all := tenant.LearnedLabels{}
 	maps.Copy(all, record.Learned)
 	for key, announced := range c.Labels {
+		if announced.RenamedAt != 0 {
+			announced.Tags = all[key].Tags
+		}
 		l := all[key].Announce(announced.Tags, c.At)
-		l.ApartFrom = cmp.Or(l.ApartFrom, announced.ApartFrom)
+		l.ApartFrom, l.RenamedAt = cmp.Or(l.ApartFrom, announced.ApartFrom), max(l.RenamedAt, announced.RenamedAt)
 		all[key] = l
 	}
 	return s.setLearned(c.Tenant, record, all, c.At)

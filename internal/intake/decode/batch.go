@@ -159,6 +159,8 @@ type findings struct {
 	Unnormalized string
 	// MayAddTags, unless empty, is a host whose AgentsSign may have the host's tags, and that is not yet stamped for that.
 	MayAddTags string
+	// SignHasOtherTags says that an AgentsSign has a tag which is neither its version nor one of its host's stamps.
+	SignHasOtherTags bool
 
 	skippedExemplars int
 

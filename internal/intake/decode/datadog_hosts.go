@@ -111,11 +111,18 @@ const AgentsSign = "datadog.agent.running"
 // noteAgentsTags looks at the AgentsSign. It has the host's tags while the
 // Agent's expected_tags_duration lasts, and otherwise little but the Agent's version.
 func (s *datadogSeries) noteAgentsTags() {
-	if string(s.metric) != AgentsSign || s.ofHost.IsAdded(s.period) || !s.b.rules.HostTags {
+	if string(s.metric) != AgentsSign || !s.b.rules.HostTags {
+		return
+	}
+	isOther := func(p pair) bool {
+		isStamp := func(stamp pair) bool { return isSameTag(p, stamp) }
+		return !bytes.Equal(p.name, hostLabel) && !isAgentsVersion(p) && !slices.ContainsFunc(s.ofHost.of(s.period, &s.b.rules), isStamp)
+	}
+	if s.b.SignHasOtherTags = s.b.SignHasOtherTags || slices.ContainsFunc(s.tags, isOther); s.ofHost.IsAdded(s.period) {
 		return
 	}
 	isAnnounced := func(p pair) bool {
-		return s.b.rules.TagKeys.IsOfHosts(string(p.name)) && (string(p.name) != "version" || slices.Contains(p.value, ','))
+		return s.b.rules.TagKeys.IsOfHosts(string(p.name)) && !isAgentsVersion(p)
 	}
 	mayAdd := slices.ContainsFunc(s.tags, isAnnounced)
 	if stamps := s.ofHost.of(s.period, &s.b.rules); len(stamps) > 0 {
@@ -124,6 +131,15 @@ func (s *datadogSeries) noteAgentsTags() {
 	if i := s.find(hostLabel); i >= 0 && mayAdd {
 		s.b.MayAddTags = string(s.tags[i].value)
 	}
+}
+
+func isAgentsVersion(p pair) bool {
+	return string(p.name) == "version" && !slices.Contains(p.value, ',')
+}
+
+// HasTag reports whether a host's tags, as they were announced, give a label one value.
+func (b *Builder) HasTag(tags []string, key, value string) bool {
+	return slices.ContainsFunc(splitHostTags(tags, &b.rules), func(p pair) bool { return string(p.name) == key && HasValues(p.value, []byte(value)) })
 }
 
 // MayBeHostTag is false for a key that would give a series another meaning.
