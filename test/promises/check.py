@@ -3,7 +3,7 @@
 import argparse, os, shutil, subprocess, sys, tempfile, traceback
 sys.dont_write_bytecode = True
 import cluster, judge, stories
-import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, narrow_stories, panel_stories, real_stories, team_stories, tenant_stories  # noqa: F401 Each adds its stories.
+import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, narrow_stories, panel_stories, real_stories, region_stories, team_stories, tenant_stories, window_stories  # noqa: F401 Each adds its stories.
 
 
 def play(name, args):
@@ -13,7 +13,7 @@ def play(name, args):
     cluster.Node.new_machines, cluster.Cluster.narrow = args.new_machines, args.narrow
     run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
     run.programs = {program: getattr(args, program) for program in real_stories.PROGRAMS}
-    run.crowded, run.confirms = args.crowd, not args.no_confirmation
+    run.crowded, run.confirms, run.grpc = args.crowd, not args.no_confirmation, args.grpc
     try:
         stories.STORIES[name](run)
     except Exception:
@@ -38,6 +38,7 @@ def main():
     p.add_argument("--narrow", action="store_true", help="tenants start on one partition, as by default, and not on eight")
     p.add_argument("--crowd", action="store_true", help="add 1,000 small writes a second to `storm`, `upgrade` or a real-* story, so that nodes serve in sweeps")
     p.add_argument("--no-confirmation", action="store_true", help="give the tenants of a real-* story a confirm_seconds of 0")
+    p.add_argument("--grpc", action="store_true", help="have the Collectors of a real-* story send over gRPC")
     for name in real_stories.PROGRAMS:
         p.add_argument("--" + name, default=name, type=lambda path: os.path.abspath(shutil.which(path) or path), metavar="PATH", help="for the stories named real-*")
     p.add_argument("--dir", help="where runs are kept")
@@ -56,7 +57,7 @@ def main():
     if args.inside:
         return play(args.stories[0], args)
     options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir", *real_stories.PROGRAMS) if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines + ["--crowd"] * args.crowd
-    options += ["--no-confirmation"] * args.no_confirmation + ["--narrow"] * args.narrow
+    options += ["--no-confirmation"] * args.no_confirmation + ["--narrow"] * args.narrow + ["--grpc"] * args.grpc
     failed = [name for name in args.stories or stories.STORIES
               if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
     print("failed: " + " ".join(failed) if failed else "all held")

@@ -37,8 +37,8 @@ class Judge:
                                               f"{detail() if callable(detail) else detail} {faults or ''}")
 
     def sound(self, e, after=10):
-        """The node had no fault, and every partition had a majority."""
-        return not e.get("restored") and not any(f["t0"] <= e["t1"] and e["t0"] <= f["t1"] + after and (f["majority"] or e["node"] in f["nodes"]) for f in self.of["fault"])
+        """The node had no fault, and every partition had a majority. A standby marks its answers about the present."""
+        return not e.get("restored") and not e.get("standby") and not any(f["t0"] <= e["t1"] and e["t0"] <= f["t1"] + after and (f["majority"] or e["node"] in f["nodes"]) for f in self.of["fault"])
 
     def onset(self, e):
         """A fault began in the last 10 s. `old-disk` kills its node twice."""
@@ -199,7 +199,7 @@ class Judge:
             for t in self.within(tenant, s, r["start"], r["end"]):
                 _, owed = self.state(tenant, s, t, r)
                 if owed:
-                    ids = "D13" if r.get("restored") else "B5 B6 B10 G1 G2 G6"
+                    ids = "D13" if r.get("restored") else "F1" if r.get("standby") else "B5 B6 B10 G1 G2 G6"
                     ids += " S1" * bool(owed["bad"]) + " D2" * ((tenant, s) in self.deletions) + " S6" * owed["backfill"] + " L1 L2" * (tenant in self.caps)
                     self.check(ids, t in have, r, "a complete answer lacks an acknowledged point", lambda: f"{s} {t}, which got {owed['status']} from {owed['node']} at {owed['t1'] - self.zero:.2f}")
                 elif r["complete"] and not r.get("restored") and (tenant, s) not in self.deletions and self.points[tenant][s][t][0][1].get("live"):
@@ -317,14 +317,14 @@ class Judge:
         seen = collections.defaultdict(list)
         for u in self.of["usage"]:
             for row in u["data"]:
-                name = row["tenant"]
+                name, promise = row["tenant"], "L8" if u.get("by_hour") else "L7"
                 if row["complete"] and name in self.points and not self.of["loss"]:
                     for k in ("points", "writes", "refused_writes", "queries"):
-                        before = max((x[k] for t, x in seen[name] if t < u["t0"]), default=0)
-                        self.check("L7", row[k] >= before, u, "a total of usage went down", f"{name} {k}: {before}, then {row[k]}")
+                        before = max((x[k] for t, x in seen[name, promise] if t < u["t0"]), default=0)
+                        self.check(promise, row[k] >= before, u, "a total of usage went down", f"{name} {k}: {before}, then {row[k]}")
                     most = sum(len(w["points"]) for w in self.of["write"] if w["tenant"] == name and w["t0"] < u["t1"] and w["status"] not in (-1, 503))
-                    self.check("L7", row["points"] <= most or name in self.caps, u, "usage is too high", f"{name}: {row['points']} of {most}")
-                    seen[name].append((u["t1"], row))
+                    self.check(promise, row["points"] <= most or name in self.caps, u, "usage is too high", f"{name}: {row['points']} of {most}")
+                    seen[name, promise].append((u["t1"], row))
 
     def alerts(self):
         for out in self.of["outputs"]:
@@ -444,13 +444,13 @@ def replay(windows, holds, wait, keep):
     return states, spells
 
 
-def extrapolate(ps, t, counter):
+def extrapolate(ps, t, counter, window=10000):
     if len(ps) < 2:
         return None
     change = ps[-1][1] - ps[0][1] + sum(a[1] for a, b in zip(ps, ps[1:]) if counter and b[1] < a[1])
     span = (ps[-1][0] - ps[0][0]) / 1000
     gap = span / (len(ps) - 1)
-    before, after = [d if d < gap * 1.1 else gap / 2 for d in ((ps[0][0] - t + 10000) / 1000, (t - ps[-1][0]) / 1000)]
+    before, after = [d if d < gap * 1.1 else gap / 2 for d in ((ps[0][0] - t + window) / 1000, (t - ps[-1][0]) / 1000)]
     if counter and change > 0 and ps[0][1] >= 0:
         before = min(before, span * ps[0][1] / change)
     return change * (span + before + after) / span

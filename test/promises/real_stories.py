@@ -37,7 +37,8 @@ class World:
     def __init__(self, run: Run, nodes: int = 3, zones: str = ZONES, partitions: int = 32, program: str = BIN,
                  **settings: int) -> None:
         self.run, self.pods, self.mode = run, Pods(), ("http", "tcp")[run.seed % 2]
-        self.c = run.cluster("--external-url", BALANCER, tls=False, partitions=partitions, program=program)
+        grpc = ["--grpc-listen", ":4317"] * run.grpc
+        self.c = run.cluster("--external-url", BALANCER, *grpc, tls=False, partitions=partitions, program=program)
         self.nodes = self.c.form(nodes, zones)
         self.balancer = balance(run, self.nodes, self.mode)
         self.crowd = Crowd(self.c, [BALANCER]) if run.crowded else None

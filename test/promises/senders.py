@@ -37,6 +37,11 @@ def balance(run: Run, nodes: list[Node], mode: str) -> subprocess.Popen[bytes]:
     lines += ["timeout connect 2s", "timeout client 60s", "timeout server 60s", "timeout check 2s"]
     lines += ["option httpchk GET /-/ready", *["option forwardfor"] * (mode == "http")]
     lines += [f"server {n.name} {n.ip}:9400 check inter 1s fall 3 rise 2" for n in nodes]
+    if run.grpc:  # As agents.md says.
+        lines += ["listen grpc", "mode tcp", f"bind {BALANCER_IP}:4317", "option redispatch", "option httpchk GET /-/ready"]
+        lines += ["timeout connect 2s", "timeout client 60s", "timeout server 60s", "timeout check 2s"]
+        check = "check port 9400 inter 1s fall 3 rise 2 on-marked-down shutdown-sessions"
+        lines += [f"server {n.name} {n.ip}:4317 {check}" for n in nodes]
     (folder / "config").write_text("\n".join(lines) + "\n")
     return spawn(folder, run.programs["haproxy"], "-db", "-f", "config")
 
@@ -101,7 +106,7 @@ class Sender(Machine):
 
     def __init__(self, run: Run, pods: Pods, tenant: Tenant, kind: str, zones: str) -> None:
         super().__init__()
-        self.pods, self.tenant, self.kind, self.zones = pods, tenant, kind, zones
+        self.pods, self.tenant, self.kind, self.zones, self.grpc = pods, tenant, kind, zones, run.grpc
         self.source = f"{tenant.name}-{zones}"
         named = zones != ZONES or run.seed // 2 % 2
         self.headers = {"X-Tidemark-Source": self.source} if named else {}
@@ -158,12 +163,15 @@ class Sender(Machine):
         headers = {"Authorization": "Bearer " + self.tenant.token, **self.headers}
         exporter = {"endpoint": BALANCER, "headers": headers, "retry_on_failure": {"max_elapsed_time": 0},
                     "sending_queue": {"queue_size": 10000}}
-        pipeline = {"receivers": ["otlp"], "processors": ["batch"], "exporters": ["otlp_http"]}
+        name = "otlp_grpc" if self.grpc else "otlp_http"
+        if self.grpc:
+            exporter |= {"endpoint": f"{BALANCER_IP}:4317", "tls": {"insecure": True}}
+        pipeline = {"receivers": ["otlp"], "processors": ["batch"], "exporters": [name]}
         for zone in self.zones:
             threading.Thread(target=self.export, args=[zone], daemon=True).start()
         return ["--config=" + self.configure({
             "receivers": {"otlp": {"protocols": {"http": {"endpoint": f"{self.ip}:4318"}}}},
-            "processors": {"batch": {}}, "exporters": {"otlp_http": exporter},
+            "processors": {"batch": {}}, "exporters": {name: exporter},
             "service": {"pipelines": {"metrics": pipeline}}})]
 
     def export(self, zone: str) -> None:

@@ -17,7 +17,7 @@ class Run:
     def __init__(self, folder, record, seed, seconds, faults=None):
         self.dir, self.record, self.seed, self.seconds, self.faults = folder, record, seed, seconds, faults
         self.rng, self.receiver, self.backups = random.Random(seed), Receiver(record), []
-        self.crowded, self.crowd, self.confirms = False, None, True
+        self.crowded, self.crowd, self.confirms, self.grpc = False, None, True, False
 
     def cluster(self, *flags, name="cluster", partitions=32, **more):
         url = self.receiver.url
