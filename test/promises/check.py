@@ -3,7 +3,7 @@
 import argparse, os, shutil, subprocess, sys, tempfile, traceback
 sys.dont_write_bytecode = True
 import cluster, judge, stories
-import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, narrow_stories, panel_stories, real_stories, region_stories, team_stories, tenant_stories, window_stories  # noqa: F401 Each adds its stories.
+import alert_stories, cluster_stories, disk_stories, gap_stories, history_stories, limit_stories, narrow_stories, panel_stories, real_stories, region_stories, starter_stories, team_stories, tenant_stories, window_stories  # noqa: F401 Each adds its stories.
 
 
 def play(name, args):

@@ -27,6 +27,7 @@ class Crowd:
     def __init__(self, c: Cluster, urls: list[str]) -> None:
         self.c, self.tenant, self.path = c, Tenant(c, "crowd"), Path(c.dir, "crowd.txt")
         self.swept: dict[int, float] = {}
+        self.in_lane: dict[int, float] = {}
         command = ["setpriv", "--pdeathsig", "KILL", sys.executable, __file__, c.dir, self.tenant.token, *urls]
         with self.path.open("w") as out:
             self.process = subprocess.Popen(command, stdout=out)
@@ -35,8 +36,9 @@ class Crowd:
     def count_swept(self, _: object) -> None:
         for n in self.c.nodes:
             process, text = n.process, n.call("GET", "/metrics", timeout=1).text
-            if process and (found := re.search(r"^tidemark_intake_swept_requests_total (\S+)", text, re.MULTILINE)):
-                self.swept[process.pid] = float(found[1])
+            for name, counts in (("swept", self.swept), ("lane", self.in_lane)):
+                if process and (found := re.search(rf"^tidemark_intake_{name}_requests_total (\S+)", text, re.MULTILINE)):
+                    counts[process.pid] = float(found[1])
 
     def claim(self, promise: str, ok: object, what: str) -> None:
         self.c.record.add("claim", promise=promise, ok=bool(ok), what=what)
@@ -61,7 +63,7 @@ class Crowd:
         self.claim("B12", not refused, f"the crowd's only refusal is 503 {refused[:3]}")
         swept = round(sum(self.swept.values()))
         self.claim("checker", swept > len(acked) / 4, f"the nodes served in sweeps: {swept} of {len(acked)}")
-        print(f"  crowd: {len(acked)} writes acknowledged, at least {swept} requests swept", flush=True)
+        print(f"  crowd: {len(acked)} writes acknowledged, at least {swept} requests swept, {sum(self.in_lane.values()):.0f} in the lane", flush=True)
 
 
 async def post(connection: Connection, token: str, body: str) -> int:

@@ -60,7 +60,7 @@ class Shop:
 
     def __init__(self, run: Run, load: Load, name: str) -> None:
         self.run, self.tenant, self.breaches = run, Tenant(load.cluster, name), []
-        self.width, self.flushed, began = 1, int(now()), int(now())
+        self.width, self.reads, self.flushed, began = 1, True, int(now()), int(now())
 
         def even(measure: Callable[[str, int], list]) -> Callable[[int], list]:
             return lambda s: [measure(h, s) for h in HOSTS] if s % 2 == 0 else []
@@ -122,7 +122,8 @@ class Shop:
 
     def read(self, rng: random.Random) -> None:
         node = rng.choice(self.tenant.cluster.nodes)
-        self.tenant.read(node, "points", {"__name__": rng.choice(["sig_x", "spent_total"])}, ms() - 30_000, ms())
+        if self.reads:
+            self.tenant.read(node, "points", {"__name__": rng.choice(["sig_x", "spent_total"])}, ms() - 30_000, ms())
 
     def add_rules(self) -> None:
         records = [{"record": "shop:" + name, "expr": expr} for name, (expr, _) in STEADY.items()]

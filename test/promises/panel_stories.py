@@ -139,7 +139,7 @@ class Board:
                 if (same(before, after, k) or k not in before and k not in after) and not same(kept, after, k)
             ]
             self.run.claim(
-                "Q7",
+                "Q7 Q14",
                 not wrong,
                 "a refresh equals a full read" + f": {self.tenant.name} {url} {wrong[:4]}" * bool(wrong),
             )
@@ -182,7 +182,7 @@ def budgets(run: Run) -> None:
         path, body, headers = encode("remote", known + new)
         a = insist(shop, "POST", path, body, headers=headers)
         right = a.ok or a.status == 400 and bool(new)
-        run.claim("L2", right, "only a full job's new series are refused" + f": {job} {a.text[:200]}" * (not right))
+        run.claim("L2 T7", right, "only a full job's new series are refused" + f": {job} {a.text[:200]}" * (not right))
         owed.update((s, t) for s, t, _ in known + new * a.ok)
         refused.extend([a.t1] * (not a.ok))
 
@@ -195,10 +195,10 @@ def budgets(run: Run) -> None:
             lost = {p for p in due if p[0].endswith(job)} - {
                 (key_of(r["metric"]), round(t * 1000)) for r in result for t, _ in r["values"]
             }
-            run.claim("B6 L2", not lost, "every acknowledged point is returned" + f": {sorted(lost)[:3]}" * bool(lost))
+            run.claim("B6 L2 T7", not lost, "every acknowledged point is returned" + f": {sorted(lost)[:3]}" * bool(lost))
             if job == "good" or refused and refused[0] < a.t0:
                 run.claim(
-                    "Q12", warned == (job == "bad"), f"only answers that could have read a lost series warn: {job}"
+                    "Q12 T7", warned == (job == "bad"), f"only answers that could have read a lost series warn: {job}"
                 )
 
     send("bad", 10, 0)
