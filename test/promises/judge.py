@@ -315,6 +315,7 @@ class Judge:
 
     def usage(self):
         seen = collections.defaultdict(list)
+        uncounted = {c["tenant"] for c in self.of["call"] if c["path"].startswith("/datadog")}  # The record lacks their points.
         for u in self.of["usage"]:
             for row in u["data"]:
                 name, promise = row["tenant"], "L8" if u.get("by_hour") else "L7"
@@ -323,7 +324,7 @@ class Judge:
                         before = max((x[k] for t, x in seen[name, promise] if t < u["t0"]), default=0)
                         self.check(promise, row[k] >= before, u, "a total of usage went down", f"{name} {k}: {before}, then {row[k]}")
                     most = sum(len(w["points"]) for w in self.of["write"] if w["tenant"] == name and w["t0"] < u["t1"] and w["status"] not in (-1, 503))
-                    self.check(promise, row["points"] <= most or name in self.caps, u, "usage is too high", f"{name}: {row['points']} of {most}")
+                    self.check(promise, row["points"] <= most or name in self.caps or name in uncounted, u, "usage is too high", f"{name}: {row['points']} of {most}")
                     seen[name, promise].append((u["t1"], row))
 
     def alerts(self):

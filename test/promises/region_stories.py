@@ -46,11 +46,13 @@ def catch_up(run: Run, standby: Cluster, names: set[str]) -> None:
 def watch_standby(load: Load, standby: Cluster, shops: list[Shop]) -> None:
     """The judge holds a standby's complete answers to all that the other cluster has acknowledged."""
     copies = [Tenant(standby, s.tenant.name, token=s.tenant.token, as_of={"standby": True}) for s in shops]
+    watermarks: dict[str, float] = {}
 
     def read(rng: random.Random) -> None:
-        end = ms() - rng.choice([0, 10, 16, 18, 20, 25, 40]) * 1000
-        match = {"__name__": rng.choice(["sig_x", "spent_total"])}
-        rng.choice(copies).read(rng.choice(standby.nodes), "points", match, end - 30_000, end, rng.random() < 0.3)
+        copy, match = rng.choice(copies), {"__name__": rng.choice(["sig_x", "spent_total"])}
+        end = rng.choice([ms(), *(int(watermarks.get(copy.name, now()) + d) * 1000 for d in (-4, 0, 0, 2))])
+        seen = copy.read(rng.choice(standby.nodes), "points", match, end - 30_000, end, rng.random() < 0.3)
+        watermarks[copy.name] = seen.get("watermark") or watermarks.get(copy.name, now())
 
     load.every("standby reader", 0.2, read)
 
@@ -120,6 +122,7 @@ def standby(run: Run) -> None:
     follow(b, a)
     catch_up(run, b, names)
     watch_standby(watch, b, shops)
+    time.sleep(20)
     for turn, kind in enumerate(run.faults or run.rng.sample(FAULTS, 4)):
         if turn < 4:
             shops[1 + turn % 2].widen(HOSTS[turn])
