@@ -334,7 +334,7 @@ def guards(run):
     shop = Tenant(c, "shop", **QUICK)
     fill(shop, node, "first")
     scopes = {"write", "read", "rules", "dashboards", "delete", "manage"}
-    without = {s: c.token("shop", scopes - {s})["token"] for s in scopes | {"admin", "metrics"}}
+    without = {s: c.token("shop", scopes - {s})["token"] for s in scopes | {"admin", "metrics", "usage"}}
     stranger = c.token("stranger", scopes)["token"]
     for route, scope in c.must("GET", "/admin/routes").json().items():
         method, path = route.split()
