@@ -91,13 +91,11 @@ def restore_live(run: Run) -> None:
         new.confirm_tokens()
     back = now()
     for shop in shops:
+        shop.reads = True
         shop.breaches.append(("h1", int(now()) + 110))
     write = new.nodes[0].call("POST", "/api/v2/write", "probe x=1", token=revoked["token"])
     run.claim("D22", not write.ok, "a revoked token stays revoked")
     run.strike(new, run.rng.choice(FAULTS[:4]))
-    time.sleep(max(0, lost + 31 - now()))  # The points since the backup are gone, and no answer says so.
-    for shop in shops:
-        shop.reads = True
     end = back + 135
     run.claim("D21", until(lambda: all(s.has_evaluated(end) for s in shops) or time.sleep(2), 400), "the rules go on")
     for shop in shops:

@@ -380,12 +380,13 @@ def guards(run):
     run.claim("A8", '"Private"' not in open(run.record.file.name).read(), "a private address is not reached")
     shown = "".join(shop.call(node, "GET", "/alertmanager/" + p).text for p in ("config", "api/v2/status", "api/v2/receivers"))
     run.claim("A7", "hush" not in shown + "".join(open(n.data + ".log").read() for n in c.nodes), "a secret is neither shown nor logged")
+    held = sorted(c.must("GET", "/admin/tenants/shop").json()["partition_ids"])
     with run.fault(c, "kill-majority", c.nodes[1:], majority=True):
         [n.stop() for n in c.nodes[1:]]
         time.sleep(6)
         t0 = now()
         seen = shop.read(node, "points", {}, ms() - DAY, ms())
-        run.claim("Q2", now() - t0 < 1.2 and len(seen.get("missing_partitions", ())) == 8, "a marked answer comes within a second, and names the partitions")
+        run.claim("Q2", now() - t0 < 1.2 and sorted(seen.get("missing_partitions", ())) == held, "a marked answer comes within a second, and names the partitions")
         run.claim("P7", shop.get(node, "silence").status == 503, "the pager answers 503 without a majority")
         run.claim("R13", not shop.call(node, "GET", "/api/v1/alerts").json()["tidemark"]["complete"], "the list of alerts is marked without a majority")
         [n.start() for n in c.nodes[1:]]
