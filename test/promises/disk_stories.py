@@ -449,8 +449,9 @@ def garble(node, word):
             while record < min(batch, len(data)):
                 body, end = record + 8, record + 8 + struct.unpack_from("<I", data, record)[0]
                 for first, last in entries(data, body) if data[body] == 1 else ():
-                    if data[first + 1:first + 2] == b"\x01" and word in data[first:last]:
-                        data[first + 6:last], found = b"\xff" * (last - first - 6), found + 1
+                    header = {b"\x01": 6, b"\x14": 7}.get(bytes(data[first + 1:first + 2]))  # Kind 20 also has a period, of one byte here.
+                    if header and word in data[first:last]:
+                        data[first + header:last], found = b"\xff" * (last - first - header), found + 1
                         struct.pack_into("<I", data, record + 4, crc32c(base + record, data[body:end]))
                 record = end
         open(path, "wb").write(data)

@@ -13,6 +13,7 @@ from stories import Run, story
 
 LAST = "last_over_time(pod_x[1h])"
 SETTLED = 60  # Seconds after which no paused node can still hold an earlier try of a request.
+PROTOCOLS, TURN = ("remote", "lines", "otlp"), 160  # A series' third change of writer in five minutes gets 400.
 Values = dict[str, float]
 
 
@@ -51,7 +52,7 @@ class Team:
             {"action": "drop", "source_labels": ["pod"], "regex": "junk.*"}]})
         narrow = self.manage("POST", "tokens", {"name": "n", "scopes": ["read"], "selector": '{zone="z0"}'})
         self.narrow = Tenant(c, "team", token=narrow["token"])
-        self.serial = itertools.count()
+        self.serial, self.began = itertools.count(), now()
         self.running = [self.new_pod() for _ in range(240)]
         self.last: Values = {}
         self.ended: Values = {}
@@ -93,7 +94,8 @@ class Team:
             del self.ended[series]
             self.last.pop(series, None)
         t, fresh = ms(), {s: float(rng.randrange(100)) for s in self.running}
-        sure(lambda: self.write([[s, t, v] for s, v in fresh.items()], rng.choice(["remote", "lines", "otlp"])), 180)
+        protocol = PROTOCOLS[int(self.run.seed + (now() - self.began) // TURN) % len(PROTOCOLS)]
+        sure(lambda: self.write([[s, t, v] for s, v in fresh.items()], protocol), 180)
         self.last |= fresh
         return t
 
