@@ -216,6 +216,7 @@ The [known issues](../docs/known-issues.md) are those that are still open, in wh
 - [The promise check with real senders](promise-check-with-real-senders.md): those outages as stories that are kept, the other half, and the new admission controller.
 - [The promise check with sweeps](promise-check-with-sweeps.md): the same outages after the work on speed, a crowd of small writes, and a team's own controls.
 - [The promise check at version 11](promise-check-at-version-11.md): 1,300 tenants held at once, a leap of the date, a slow machine, and gaps that no node can see.
+- [The promise check of 0.5](promise-check-of-0.5.md): nearly every story with narrow tenants, real senders, a standby, and why seed 93008 failed.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.

@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-If all of a site's series have one `instance`, as a single kubelet's pods do, a cut of that site can page for its pods, even if it names itself in `X-Tidemark-Source`. That happens once the cut outlasts `confirm_seconds`. No notice comes, and a breach during the cut does not page. No test shows it yet.
+If all of a site's series have one `instance`, as a single kubelet's pods do, a cut of that site can page for its pods, even if it names itself in `X-Tidemark-Source`. That happens once the cut outlasts `confirm_seconds`. No notice comes, and a breach during the cut does not page.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ If all of a site's series have one `instance`, as a single kubelet's pods do, a 
 
 Site c is then a vmagent with one target, and is cut off for 150 s. Its tenant got seven false pages, and none for the pod that breached. The tenant whose vmagent has three targets was awaited.
 It showed in one run each of 9bd76629, of the default confirmation and of `--no-confirmation`.
+
+It showed again in [the check of 0.5](../promise-check-of-0.5.md), after an upgrade, with a Prometheus as that site. `TestASiteWhosePodsShareOneInstanceIsAwaited` is marked. It shows only the cause, and those stories show the pages.
 
 ## The cause
 

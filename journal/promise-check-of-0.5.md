@@ -1,0 +1,145 @@
+# The promise check of 0.5
+
+Date: 2027-01-10. Kind: record. Status: current.
+
+Area: Checking the fixes
+
+Someone who had written none of Tidemark brought [the list of promises](../test/promises/PROMISES.md) up to date with the brief and the manual, and ran both checkers with seeds that had not been used.
+It favoured what earlier checks had left out: tenants that start narrow, real senders, gRPC, a standby, a restore with its senders, and a lost zone. Fixes were landing meanwhile, so each run has its own commit.
+
+No acknowledged point was lost or doubled, and no complete answer was short or wrong. **Two runs had false and lost pages,** both by the known issue [U701](bugs/u701-a-cut-site-with-one-instance-pages.md).
+One bug is new: [W2500](bugs/w2500-a-panel-of-a-resharded-pair-is-slow.md), a slow panel. Every other failure was the checker's, and [the changes to it](changed-tests/stories-that-had-fallen-behind.md) have a page.
+
+| Of the 178 promises | | |
+|---|---|---|
+| Held | 132 | All others. The list names the known issues that break some of them in other cases |
+| Held in part | 9 | S10, S13, S15, S16, S17, R25, D20, D23, O18 |
+| Broke | 7 | B1, B11, B14, G10, G11, G13, R17 |
+| Not checked | 30 | B2, G15, G17, S12, S14, Q10, Q11, Q15, R11, R14, R20, R23, D5, D9, D10, D11, D24, O7, O8, O9, O15, O16, O17, A12, A13, L4, L6, T5, T6, T8 |
+
+The list had columns for the checks at 18c2b0d and 2cd29d4a, which 62e58808 still has. Many of its exceptions had since been withdrawn or narrowed, and it now says which.
+
+## How it was run
+
+About ten runs at a time shared five cores, and a new one began only while those were under 68% busy. They were about two thirds busy on average, and up to 95% for ten seconds. The disk was shared with other work.
+So the loads were small: some 200 requests a second in the second checker, and mostly 2,000 series in the first. They say nothing about speed, or about power cuts.
+The real senders were Prometheus, vmagent 1.151 and Collector 0.165, behind HAProxy. Their stories have tokens, and the others TLS as well. Upgrades are from 9bd76629.
+
+## The false pages
+
+`real-upgrade` cuts one of three sites off for 150 s, soon after the upgrade is finalized. The site's six pods paged as gone, and a breach during the cut never paged.
+We first suspected the finalizing, as in [P650](bugs/p650-a-site-cut-in-the-first-seconds-after-finalizing.md). Two controls tell the causes apart:
+
+| The site that is cut off | After an upgrade | With no upgrade |
+|---|---|---|
+| A Prometheus, whose pods all have one `instance` | False pages (412009) | False pages (412052) |
+| A Collector, whose pods have none | Held (412051) | Not run |
+
+So it is U701, which now has a marked test. The same site was awaited when its zone's node was cut off with it (`real-zone-split`). The site names itself in `X-Tidemark-Source`, so its team has done all that the manual asks.
+
+## Why seed 93008 failed
+
+[That run](promise-check-of-narrow-tenants.md#the-first-checker) had 64 queries without an answer in 10 s, all of one tenant, on starved cores. We played its seed and flags four times, each on six cores of its own.
+The table has the time of the largest tenant's panel, a `sum by (rack)` over about 7,000 series and 21 steps. That tenant is scraped by a pair, and the seed reshards it at 41 s and at 81 s.
+
+| Commit | Setting | Median in the first 40 s | Median from 110 s on | Result |
+|---|---|---|---|---|
+| 9ae10d44, as then | Quiet | 0.11 s | 1.6 s | Kept |
+| 9ae10d44 | 40 busy loops on the same cores | 0.89 s | 10.8 s | **75 `not-visible`.** The other five promises were kept |
+| 62e58808 | Quiet | 0.09 s | 1.58 s | Kept |
+| 62e58808 | Quiet, without `--pairs` | 0.04 s | 0.08 s | Kept |
+
+It takes two causes. Starvation made that panel, and the two other tenants' panels, seven to nine times as slow, which alone breaks nothing. And the resharding made this one 14 to 17 times as slow, which is W2500.
+In the starved run, 49 of the 50 queries that took over 10 s after second 110 were sums of that tenant over many steps. The earlier guess, that it was only starvation, was half right. The earlier replay passed because 1.6 s is under 10.
+Each row is one run. We did not starve 62e58808.
+
+## What is new in the checker
+
+| Story | What it judges |
+|---|---|
+| `standby` | Two clusters of different shapes, with faults in both and widenings. The link is cut for 20 s while the first takes writes, and that then dies or lives on. The standby is promoted, the old cluster returns and yields, follows, and takes over again |
+| `restore-live` | `init --from` and `restore` while the senders write with their old tokens and a node is down. Nobody may be paged for the time since the backup |
+| `long-windows` | Seven functions of windows of 75 to 200 s, recorded for 240 series and compared with the judge's own arithmetic, through late points and deletions |
+| `starter` | `HostDown` for a dead host, and not for one that is stuck for 140 s |
+| `--grpc` | The Collectors of a story with real senders use gRPC, through HAProxy in TCP mode |
+
+The first `standby` judged only 30 complete answers of the standby. Its senders know no load balancer, so the faults held the watermark for four minutes, and nearly every read was rightly marked. It now reads at the watermark that it was last given.
+
+**One thing is as documented, and may surprise.** A cluster that is restored from a backup calls its answers complete for the time since that backup, whose points it lacks. It knows that time, since it holds alerts for it, and a restore from a bucket does mark. That is the exception X39.
+
+## The 52 runs of the second checker
+
+Each is `test/promises/check.py STORY --seed SEED`. The stories that have no `--narrow` here are always narrow.
+
+| Commit | Seed | Story | Result |
+|---|---|---|---|
+| 62e58808 | 412001 | `storm --narrow` | Held |
+| 62e58808 | 412002 | `upgrade --narrow --seconds 120` | Held |
+| 62e58808 | 412003 | `widening --narrow` | Held |
+| 62e58808 | 412004 | `roles --narrow --seconds 150` | Held |
+| 62e58808 | 412006 | `recover --narrow --seconds 120` | Held |
+| 62e58808 | 412007 | `real-zone-dark --narrow` | Held |
+| 62e58808 | 412008 | `real-zone-split --narrow --seconds 200` | Held |
+| 62e58808 | 412009 | `real-upgrade --narrow` | **Seven false pages, two lost ones and no notice: U701.** Its site was a Prometheus |
+| 62e58808 | 412010 | `real-storm --narrow --seconds 150` | Held |
+| 62e58808 | 412011 | `real-lagging --narrow` | Held |
+| 62e58808 | 412013 | `panels --narrow` | Held |
+| 62e58808 | 412014 | `budgets --narrow` | Held |
+| 62e58808 | 412015 | `recover-marks --narrow` | Held |
+| 62e58808 | 412016 | `from-bucket --narrow --seconds 120` | Held |
+| 62e58808 | 412017 | `unseen-gaps --narrow --seconds 200` | Held |
+| 62e58808 | 412018 | `pairs --narrow` | Held |
+| 62e58808 | 412020 | `standby` | Failed L7 and L8 by our mistake: the record does not count Datadog's points. It held when judged again |
+| 62e58808 | 412021 | `long-windows` | Held |
+| 62e58808 | 412022 | `real-rolling --narrow --grpc` | Held |
+| 62e58808 | 412023 | `restore-live` | Failed B13 by the judge's mistake. It held when judged again |
+| 62e58808 | 412024 | `starter` | Held. The page came 112 s after the death |
+| 62e58808 | 412025 | `storm --narrow --crowd --seconds 120` | Held. Of 200,575 small writes, at least 152,470 took the lane |
+| 62e58808 | 412026 | `team --narrow` | Failed S2: the story took turns in three protocols. All else held |
+| 62e58808 | 412027 | `guards --narrow` | The story stopped at a scope that it did not know |
+| 62e58808 | 412028 | `deltas --narrow` | Held |
+| 62e58808 | 412029 | `leap --narrow` | Held |
+| 62e58808 | 412030 | `zone-wiped --narrow` | Held |
+| 62e58808 | 412031 | `partition-lost` | Failed B13 by the judge's mistake. It held when judged again |
+| 62e58808 | 412032 | `owing-recorder --narrow` | Held |
+| 62e58808 | 412033 | `pager-trouble --narrow` | Held |
+| 62e58808 | 412034 | `quotas --narrow` | Held |
+| 62e58808 | 412035 | `grow --narrow --seconds 120` | Held |
+| 62e58808 | 412036 | `commands --narrow` | Held |
+| 62e58808 | 412037 | `downsampled --narrow` | Held |
+| 62e58808 | 412038 | `old-copy --narrow` | Held |
+| 62e58808 | 412039 | `late-split --narrow` | Held |
+| 62e58808 | 412040 | `expiry --narrow` | Held |
+| 62e58808 | 412041 | `transfer --narrow` | Held |
+| 62e58808 | 412042 | `bad-entry --narrow` | The story stopped: it did not know the new kind of entry |
+| 62e58808 | 412043 | `shared-bucket --narrow` | Held |
+| 62e58808 | 412044 | `restore-live` | Held, with no reads in the first 30 s after the loss |
+| 62e58808 | 412045 | `standby` | Held, now with reads at the standby's watermark |
+| 62e58808 | 412046 | `guards --narrow` | Failed Q2: the story expected eight partitions. The answer took 0.7 s, and named one |
+| 62e58808 | 412047 | `guards --narrow` | Held |
+| 62e58808 | 412051 | `real-upgrade --narrow` | Held. Its site was a Collector |
+| 62e58808 | 412052 | `real-uplink --narrow --seconds 150` | **Seven false pages and three lost ones, with no upgrade: U701.** Its site was a Prometheus |
+| e64b141f | 412071 | `five --narrow --new-machines --seconds 120` | Held |
+| e64b141f | 412072 | `edits-in-a-hold --narrow` | Held |
+| e64b141f | 412074 | `alone --narrow --new-machines` | Held |
+| e64b141f | 412075 | `remove-race removed-return --narrow` | Held |
+| e64b141f | 412090 | `bad-entry --narrow` | Held |
+| e64b141f | 412092 | `purge --narrow` | Held |
+
+## The 4 runs of the first checker
+
+Each is `tidemark-lab verify --seed SEED`.
+
+| Commit | Seed | Flags | Points | Real pages | Result |
+|---|---|---|---|---|---|
+| 62e58808 | 412005 | `--scenario upgrade --bucket --delete --block-duration 2s --pairs --items --speed 3` | 93,560 | 58 | Kept |
+| 62e58808 | 412012 | `--scenario zone-down --speed 3 --bucket --block-duration 10s --pairs --items` | 69,080 | 49 | Kept |
+| 62e58808 | 412019 | `--scenario widening --speed 2 --pairs --delete` | 75,060 | 42 | Kept |
+| e64b141f | 412070 | `--faults wipe,amnesia,old-disk,relapse,bit-rot,kill-all,full-disk,stalled-disks --bucket --block-duration 5s --delete --items --duration 2m --speed 3` | 98,540 | 58 | Kept |
+
+## What was not checked
+
+- Speed, power cuts, S3, more than seven nodes in a cluster, and hours of load.
+- A widening that the cluster begins by itself, a real SDK, and a real Datadog Agent.
+- A standby of single tenants, with real senders, or behind a load balancer.
+- The stories that the table does not name, and the scenarios of page delay.
