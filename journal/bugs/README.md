@@ -1051,6 +1051,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W1101: `diff` and `starter agent` printed credentials](w1101-two-commands-printed-credentials.md)
 - [W1102: a full budget failed the queries with a pattern on its label](w1102-a-full-budget-failed-queries-with-a-pattern.md)
 - [W1103: the form for a receiver changed other routes](w1103-the-receivers-form-changed-other-routes.md)
+- [W2500: a panel over an HA pair is 17 times as slow once its tenant is resharded **(open)**](w2500-a-panel-of-a-resharded-pair-is-slow.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
 - [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)

@@ -71,6 +71,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Two marked tests of Datadog's host tags](stamps-that-merge-nothing.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The stories of recoveries confirm their tokens](stories-confirm-their-tokens.md)
+- [Stories that had fallen behind the product](stories-that-had-fallen-behind.md)
 - [Stories of `shard` that ran only at version 8](stories-with-a-head.md)
 - [The tests that went with six undone fixes](tests-that-went-with-undone-fixes.md)
 - [The log's simulation and the bound on proposals](the-bound-on-proposals.md)
