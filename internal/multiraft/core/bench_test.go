@@ -18,6 +18,8 @@ import (
 type lockstep struct {
 	nodes   []*Node
 	pending []func()
+	// dark, unless 0, neither hears nor is heard.
+	dark rpc.NodeID
 }
 
 type lockstepEnv struct {
@@ -26,6 +28,9 @@ type lockstepEnv struct {
 }
 
 func (e lockstepEnv) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
+	if to == e.dark || e.self == e.dark {
+		return
+	}
 	receive := e.nodes[to-1].Receive
 	if connClass == rpc.Bulk {
 		receive = e.nodes[to-1].ReceiveBulk

@@ -10,7 +10,7 @@ import (
 // This file bounds how many groups a node leads when leaders move for processor time. Each node works out its own bound,
 // and tells its peers in every batch how many more it will take. Invariants:
 //   - A node takes over at most half as many groups again as its share. Without that bound, the first nodes to be relieved
-//     overload the next, and the leaders end up on a few.
+//     overload the next, and the leaders end up on a few. The share includes its part of the groups of nodes that are gone.
 //   - A slow node takes over none, and keeps only the part of its own that its weight allows.
 //
 // Elections, and moves away from a failing disk or a node that stops, know no bound. See journal/overloads-that-end.md.
@@ -76,12 +76,14 @@ func (n *Node) tickCapacity() {
 		peer.promised = 0
 	}
 	var own, kept, guests int
-	var share float64
+	var share, inherited float64
 	for _, r := range n.replicaList {
 		if r.raft == nil || !r.members.Votes(n.cfg.Self) {
 			continue
 		}
-		share += 1 / float64(len(r.members.Voters))
+		part := 1 / float64(len(r.members.Voters))
+		share += part
+		inherited += 1/float64(n.activeAmong(r.members.Voters)) - part
 		isOwn := len(r.targetVoters) == 0 || r.targetVoters[0] == n.cfg.Self
 		if isOwn {
 			own++
@@ -96,8 +98,8 @@ func (n *Node) tickCapacity() {
 			guests++
 		}
 	}
-	share = max(share, float64(own))
-	room := int(math.Ceil(share/2-1e-9)) - guests
+	share = max(share, float64(own)) + inherited
+	room := int(math.Ceil(share/2+inherited-1e-9)) - guests
 	n.excess = 0
 	if n.capacity.isSlow() {
 		room = int(math.Round(share*float64(n.capacity.weight)/100)) - kept - guests
@@ -105,6 +107,16 @@ func (n *Node) tickCapacity() {
 		n.excess = max(0, -room-int(share/8))
 	}
 	n.capacity.room = 1 + max(0, room)
+}
+
+// activeAmong counts this node and the others that it hears.
+func (n *Node) activeAmong(voters []rpc.NodeID) (active int) {
+	for _, id := range voters {
+		if peer := n.peersByID[id]; id == n.cfg.Self || (peer != nil && n.isActive(peer)) {
+			active++
+		}
+	}
+	return active
 }
 
 // tickWeight compares this node's speed with its peers', so that none is slow where all share a crowded machine.

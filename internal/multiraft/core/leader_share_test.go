@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func (c *lockstep) setSpeeds(speeds [benchNodes]float64) {
@@ -75,4 +77,34 @@ func TestNotEvenASlowNodeShedsWhileMostAreStarved(t *testing.T) {
 	c.run(10*time.Second, starved)
 	c.setSpeeds([benchNodes]float64{0.5, 1, 1, 1, 1, 1})
 	require.Zero(t, c.run(30*time.Second, starved))
+}
+
+// Replicas sit in sets, so a lost zone leaves each node with one peer, which has inherited half of the lost node's groups.
+func TestASlowNodeShedsToItsOnlyPeerWhileAZoneIsLost(t *testing.T) {
+	const groups = 72
+	c := newLockstepOn(t, 0, func() vfs.FS { return vfstest.NewMemory() }) // The node that returns is sent entries from the disks.
+	for g := range rpc.NodeID(groups) {
+		voters := []rpc.NodeID{g%3 + 1, (g+1)%3 + 1, (g+2)%3 + 1}
+		for _, id := range voters {
+			c.nodes[id-1].Bootstrap(Group(g), voters)
+		}
+	}
+	busy := func(int) time.Duration { return 8 * time.Millisecond }
+	c.run(10*time.Second, busy)
+	c.dark = 3
+	c.run(20*time.Second, busy)
+	require.Equal(t, groups, leading(c.nodes[0])+leading(c.nodes[1]))
+	require.Zero(t, c.run(time.Minute, busy), "nothing moves between equals")
+
+	c.setSpeeds([benchNodes]float64{0.4, 1, 1, 1, 1, 1})
+	c.run(20*time.Second, busy)
+	require.Equal(t, groups/2*3/2, leading(c.nodes[1]))
+	require.Zero(t, c.run(time.Minute, busy))
+
+	c.setSpeeds([benchNodes]float64{1, 1, 1, 1, 1, 1})
+	c.dark = 0
+	c.run(3*time.Minute, busy)
+	for _, n := range c.nodes[:3] {
+		require.Equal(t, groups/3, leading(n))
+	}
 }
