@@ -1,8 +1,52 @@
 # Does Harborlight hold through a dark zone on the final design, and does twice the load?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Kind: record. Status: current.
 
 **The questions, written before the machines were borrowed.** [The last runs](twice-harborlight.md) left two.
 
 1. The irregular fleet with real rules, TLS and tokens takes 17 cores and 80 GiB more than the regular one, and overloads 16 nodes. Which functions take them? We did not keep those runs' profiles, and a small local run has neither the large tenants nor a network.
 2. Do the 24 machines carry twice Harborlight in health? The benchmark could not send a tenant of 60 million series from one machine, so `--max-hosts` now keeps the largest at Harborlight's 30 million, and gives the rest to the others.
+
+## The irregular fleet, for its profiles
+
+This is one short run of efd4cba6, whose nodes are those of [the last runs](twice-harborlight.md). We stopped it 45 s after the zone's return, with 801 of 1,190 pages outstanding and no audit, so it says nothing about lost pages or points. None of 480,385 answers was wrong, and no page false.
+
+| | Health, 90 s | Zone dark, 120 s |
+|---|---|---|
+| Cores of the nodes; withheld by their hosts | 84; 33 of 192 | 71; 15 of 128 |
+| Million points stored a second | 8.02 | **7.01** |
+| Dashboards, typical and slowest 1%, ms | 32, 430 | 74, **6,476** from 10 s on |
+| Cores for writes; queries; early passes and checks; heartbeats and the survey | 20; 16; **14.6**; 5.3 | 17; 13; **11.6**; 4.7 |
+
+All tenants were held for the whole healthy phase: nodes had reported slow handshakes eight times by then. So a sixth of the cores went to early passes with no fault. [That is mended](slow-handshakes.md).
+
+**A slow node could shed no leader while a zone was dark.** Node 17 got 36% of its processors for a minute and a half, knew it, and led 35 or 36 partitions all that time, where the mean was 32.
+Replicas sit in sets, so it had one peer left. A node takes over at most half its share again, and that peer had spent this room on its half of the dark node's partitions.
+A share now includes what a node inherits from the nodes that it does not hear. In `TestASlowNodeShedsToItsOnlyPeerWhileAZoneIsLost` the slow node goes from 36 groups to 18, and stayed at 36 before.
+
+In health, node 12 led 42 partitions for a minute at a third of its speed. It had taken them from its set's other nodes, which were slow first. We take it that none of them could have taken any back. That is the price of sets, and is as it was.
+
+## Twice Harborlight does not hold
+
+This is one run of the same code, with the regular fleet, five minutes of history at the start, and no tenant over 30 million series.
+
+**Writes alone hold: 300 million series and 16 million points a second, on 70 to 75 cores and 153 GiB.** One of the load's twelve machines lost up to 40% of its cores to its host, fell a minute behind and gave up. We wrote its marks for the others' meetings by hand, and the run went on with eleven.
+So what follows is 92% of twice the load: 14.8 million points a second, about 730,000 rules and 2,750 queries a second.
+
+| | Fill | Writes alone | With rules and dashboards, 180 s |
+|---|---|---|---|
+| Cores; the limit is about 12 with everything | 76 | 70 to 75 | **102 to 113** |
+| Withheld by the hosts, of 192 | 26 | 19 to 39 | 24 to 33 |
+| GiB | 179 | 153 | 197 to 211 |
+| Half, 90% and all of the load's machines: filled, or within 10 s | 236, 260, 296 | | never |
+| Writes: typical, by stretches of 10 s, ms | | 160 to 200 | 330 to 970 |
+| Dashboards: typical, ms; the slowest 1% | | | 94 to 148; **timed out** |
+| Senders behind at most, s | | 6, without the starved machine | 104 |
+
+None of 485,248 answers was wrong. All 1,281 true pages came, the slowest after 233 s, and no false one. 27,200 audits found every point. 4.4% of the dashboards failed, timed out or were marked.
+The nodes stored what was offered, but intakes that were behind held all tenants, and hardly a window was evaluated until the last 20 s. So even those cores leave out most of the rules' cost.
+
+The slowest 1% of answered dashboards waited 4.0 s for a core for their scan, and 1.9 s for admission. These machines give about 135 cores once the tunnel and the hosts have had theirs, and unevenly, so the slowest were full while others idled.
+
+**The fill has a limit of its own.** A leader lets 16,384 series be in creation at once, so that readers of its logs do not wait. Where commits are slow, that is few a second. One leader at half speed had 312 batches waiting, and the fill's senders, with 48 requests each, all came to wait for it while most machines were half idle. One sent 0.5 million points a second for a minute, and others 4.
+A first try with 24 requests each could not keep up with the present, and we stopped it.

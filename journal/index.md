@@ -176,7 +176,6 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md) | current |
 | 2027-01-10 | [Everything as code](everything-as-code.md) | current |
 | 2027-01-10 | [What does following every sender cost, and should it go?](following-senders-cheaply.md) | current |
-| 2027-01-10 | [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md) | current |
 | 2027-01-10 | [History is not active](history-is-not-active.md) | current |
 | 2027-01-10 | [Host tags are a join](host-tags-are-a-join.md) | current |
 | 2027-01-10 | [Huge pages that last](huge-pages-that-last.md) | current |
@@ -259,6 +258,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-09 | [The fourth fixes of 0.4, and what is left](the-fourth-fixes-of-0.4.md) | current |
 | 2027-01-09 | [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md) | current |
 | 2027-01-09 | [The third fixes of 0.4, and what they cost](the-third-fixes-of-0.4.md) | current |
+| 2027-01-10 | [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md) | current |
 | 2027-01-10 | [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md) | current |
 | 2027-01-10 | [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md) | replaced |
 | 2027-01-10 | [The promise check at version 11](promise-check-at-version-11.md) | current |

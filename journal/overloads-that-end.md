@@ -40,7 +40,7 @@ A third mistake showed in that flood. In a general overload some leader always l
 
 ## Leaders and slow machines
 
-**Invariants.** A node takes over at most half its share again, and one group more for each other node that sheds in the same tick. Nothing is shed while most nodes are starved.
+**Invariants.** A node takes over at most half its share again, which [includes what it inherits from lost nodes](harborlight-once-more.md#the-irregular-fleet-for-its-profiles), and one group more for each other node that sheds in the same tick. Nothing is shed while most nodes are starved.
 The receiver cannot refuse, since it does not know whether a disk has failed. So each batch of Raft messages says how many more the sender will take. Without that, the seeded test passes the bound at once.
 
 The old sign of a slow machine was late ticks, which a busy one has too. So at 75% nothing moved, unless round trips differed threefold, which they do by chance.
