@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -199,6 +200,21 @@ func (f *finder) docsOf(i int) []index.Doc {
 	return docs
 }
 
+// mostPooledSeries bounds a pooled finder's buffers. Finders are in constant use, so each would come to keep those of the
+// largest selection for good. Larger buffers have a pool of their own, which the collector empties once they are idle.
+const mostPooledSeries = 8 << 10
+
+// makeRoom empties a finder, which then has room for so many series.
+func (s *Store) makeRoom(f *finder, series int) {
+	if series > mostPooledSeries {
+		if large, ok := s.largeSelections.Get().(*selected); ok {
+			f.incarnations, f.series = large.incarnations, large.series
+		}
+	}
+	f.incarnations, f.series = slices.Grow(f.incarnations[:0], series), slices.Grow(f.series[:0], series)
+	f.labels, f.hasHalves = f.labels[:0], false
+}
+
 func (s *Store) release(f *finder) {
 	if f.viewed {
 		f.view.Close()
@@ -208,6 +224,10 @@ func (s *Store) release(f *finder) {
 	f.sel = Selection{}
 	f.view, f.kept = index.View{}, nil
 	f.viewed = false
+	if cap(f.incarnations) > mostPooledSeries {
+		s.largeSelections.Put(&selected{incarnations: f.incarnations, series: f.series})
+		f.incarnations, f.series = nil, nil
+	}
 	s.finders.Put(f)
 }
 

@@ -85,9 +85,7 @@ func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) 
 	if sel.MaxSeries > 0 {
 		expected = min(expected, sel.MaxSeries)
 	}
-	f.incarnations = slices.Grow(f.incarnations[:0], expected)
-	f.series = slices.Grow(f.series[:0], expected)
-	f.labels, f.hasHalves = f.labels[:0], false
+	s.makeRoom(f, expected)
 	for i, p := range f.shards {
 		if len(f.docsOf(i)) == 0 && p.evictedMaxT.Load() < p.minT {
 			continue

@@ -122,6 +122,8 @@ type Store struct {
 	keeper  *index.Keeper
 	finders sync.Pool
 	readers sync.Pool
+	// largeSelections has the buffers that are too large for finders to keep.
+	largeSelections sync.Pool
 	// newBlock is block.NewWriter, unless a test wants blocks as older releases left them.
 	newBlock func(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled, compact bool) *block.Writer
 

@@ -118,6 +118,21 @@ func (t *docTable) appendLiving(dst []Doc, docs run) []Doc {
 	return dst
 }
 
+// appendOfMetrics appends, to ascending runs, those of some docs whose metrics have one of some hashes.
+func (t *docTable) appendOfMetrics(dst []run, docs run, hashes []uint16) []run {
+	for i, d := range t.docs[docs.start:docs.end] {
+		if !slices.Contains(hashes, d.metric) {
+			continue
+		}
+		if n := docs.start + uint32(i); len(dst) > 0 && dst[len(dst)-1].end == n {
+			dst[len(dst)-1].end++
+		} else {
+			dst = append(dst, run{n, n + 1})
+		}
+	}
+	return dst
+}
+
 // editsOf returns a doc's edits, and the pairs of its row.
 func (t *docTable) editsOf(d Doc) (edits, pairs []byte) {
 	number := t.rowNumber(d)

@@ -32,7 +32,7 @@ type Ref struct {
 	Slot uint32
 }
 
-// An Entry is a series to be indexed. Its labels must be valid.
+// An Entry is a series to be indexed. Its labels must be valid, and series of one metric must have one Key.Metric.
 type Entry struct {
 	Ref
 	Labels model.Labels

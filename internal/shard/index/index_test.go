@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -207,6 +208,9 @@ func BenchmarkMatch(b *testing.B) {
 				"host", fmt.Sprintf("%s-%d", service, host), "job", "agent", "service", service, "zone", zone)
 		}
 		entries[0].Labels = model.FromStrings("__name__", "up", "host", fmt.Sprintf("%s-%d", service, host))
+		for i := range entries {
+			entries[i].Key = seriestable.NewKey(entries[i].Labels.Get(model.MetricName), uint64(host*seriesPerHost+i))
+		}
 		ix.Add(model.Partition(host%3), entries)
 	}
 	v := ix.View()
@@ -214,6 +218,7 @@ func BenchmarkMatch(b *testing.B) {
 	for name, selector := range map[string]string{
 		"one-host":        `m1{host="checkout-850-1"}`,
 		"service":         `m1{service="checkout-850"}`,
+		"services":        `m1{service=~"checkout-850|api-8|billing-9|mailer-13|worker-15"}`,
 		"hosts-by-prefix": `m1{host=~"checkout-850-.*"}`,
 		"one-for-each":    `up{host=~"checkout-850-.*"}`,
 		"one-of-a-kind":   `up{host=~"checkout-.*"}`,
@@ -256,5 +261,50 @@ func TestAReaderThatPanicsReleasesTheIndex(t *testing.T) {
 		require.Panics(t, read, name)
 		require.True(t, ix.mu.TryLock(), "the index is still locked after a panic in %s", name)
 		ix.mu.Unlock()
+	}
+}
+
+// The hashes are few, so that many metrics share one.
+func TestSearchesByMetricAgreeWithTryingEverySeries(t *testing.T) {
+	const metrics, hashes, services = 40, 16, 100
+	rng, ix := rand.New(rand.NewPCG(1, 3)), New(&slab.Pool{}, new(atomic.Int64), 1)
+	var all []model.Labels
+	for host := range 2000 {
+		service, count := fmt.Sprint(rng.IntN(services)), rng.IntN(60)
+		if host == 100 {
+			service, count = "large", 9000 // Its run takes several holds of the lock.
+		}
+		for metric := 0; count > 0; count-- {
+			metric = (metric + rng.IntN(3)) % metrics
+			l := model.FromStrings("__name__", fmt.Sprint("m", metric), "code", fmt.Sprint(count%3), "service", service)
+			ix.Add(0, []Entry{{Ref{Key: seriestable.JoinKey(uint16(metric%hashes), uint64(len(all)))}, l}})
+			all = append(all, l)
+		}
+	}
+	v := ix.View()
+	defer v.Close()
+	var s Search
+	for range 100 {
+		list := func(prefix string, n, most int) (values []string) {
+			for range 1 + rng.IntN(1+rng.IntN(most)) {
+				values = append(values, fmt.Sprint(prefix, rng.IntN(n+1)))
+			}
+			return values
+		}
+		names := []string{strings.Join(list("m", metrics, 12), "|"), "m1.*", "m1?[2-5]"}[max(0, rng.IntN(6)-3)]
+		matchers := []*labels.Matcher{
+			labels.MustNewMatcher([]labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp}[rng.IntN(8)/7], "__name__", names),
+			labels.MustNewMatcher(labels.MatchRegexp, "service", strings.Join(list("", services, 3), "|")+"|large"[:rng.IntN(2)*6]),
+			labels.MustNewMatcher(labels.MatchType(rng.IntN(2)), "code", "1"),
+		}[:2+rng.IntN(2)]
+		from := rng.IntN(2) * rng.IntN(len(all))
+		var want []Doc
+		for d := from; d < len(all); d++ {
+			if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(string(all[d].Get(m.Name))) }) {
+				want = append(want, Doc(d))
+			}
+		}
+		require.NoError(t, s.matchFrom(t.Context(), v, Doc(from), matchers))
+		require.True(t, slices.Equal(want, s.docs), "%v from %d", matchers, from)
 	}
 }

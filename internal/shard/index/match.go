@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/prefetch"
 )
 
 // Literals appends the values that m accepts, if they can be listed.
@@ -189,14 +190,9 @@ func (s *Search) narrow(ctx context.Context) error {
 	if cheapest == unlisted {
 		s.docs = s.view.scan(s.docs, s.from, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
-		s.found = s.union(s.found[:0], rest[0].pairs, s.from)
-		// Reading a list costs at most a twentieth as much, for each doc, as reading labels.
-		for rest = rest[1:]; len(rest) > 0 && rest[0].cost < 20*countNumbers(s.found); rest = rest[1:] {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			s.listed = s.union(s.listed[:0], rest[0].pairs, s.found[0].start)
-			s.found, s.both = intersect(s.both[:0], s.found, s.listed), s.found
+		var err error
+		if rest, err = s.narrowByLists(ctx); err != nil {
+			return err
 		}
 		s.docs = appendNumbers(s.docs, s.found)
 	}
@@ -206,6 +202,71 @@ func (s *Search) narrow(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// labelCost is how many docs of a list can be read in the time that one doc's labels take, at least.
+const labelCost = 20
+
+// narrowByLists fills s.found by the cheapest terms, and returns the others.
+func (s *Search) narrowByLists(ctx context.Context) (rest []term, _ error) {
+	s.found = s.union(s.found[:0], s.terms[0].pairs, s.from)
+	rest = s.terms[1:]
+	for isHashed := false; len(rest) > 0; rest = rest[1:] {
+		if i := slices.IndexFunc(rest, s.isForHashes); i >= 0 && !isHashed {
+			if err := s.keepMetrics(ctx, rest[i].pairs); err != nil {
+				return nil, err
+			}
+			isHashed = true
+		}
+		if rest[0].cost >= labelCost*countNumbers(s.found) {
+			break
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		s.listed = s.union(s.listed[:0], rest[0].pairs, s.found[0].start)
+		s.found, s.both = intersect(s.both[:0], s.found, s.listed), s.found
+	}
+	return rest, nil
+}
+
+const mostHashedMetrics = 8
+
+// isForHashes reports whether a term names a few metrics, and keepMetrics would leave so few docs that their labels are
+// quicker to read than those metrics' lists.
+func (s *Search) isForHashes(t term) bool {
+	if t.matcher.Name != model.MetricName || t.cost == unlisted || len(t.pairs) > mostHashedMetrics {
+		return false
+	}
+	found := countNumbers(s.found)
+	return t.cost >= labelCost*found || (t.cost >= found && 2*labelCost*found < s.view.Len())
+}
+
+// keepMetrics drops from s.found nearly all docs that have none of some metrics' pairs, by the hash that each doc has. A service's
+// docs are of all metrics, and that is far quicker than reading either their labels or the list of a large tenant's metric.
+func (s *Search) keepMetrics(ctx context.Context, pairs []uint32) error {
+	const docsPerLock, runsAhead = 32 * seriesPerLock, 8
+	v, hashes := s.view, make([]uint16, 0, mostHashedMetrics)
+	v.each(pairs, func(id uint32) { hashes = append(hashes, v.docs.docs[v.pairs[id].last].metric) })
+	kept := s.both[:0]
+	for rest := s.found; len(rest) > 0; {
+		v.reading(func() {
+			for left := uint32(docsPerLock); left > 0 && len(rest) > 0; {
+				next := rest[min(len(rest)-1, runsAhead)]
+				prefetch.Slice(v.docs.docs[next.start:next.end:next.end])
+				some := run{rest[0].start, min(rest[0].end, rest[0].start+left)}
+				kept, left = v.docs.appendOfMetrics(kept, some, hashes), left-(some.end-some.start)
+				if rest[0].start = some.end; some.end == rest[0].end {
+					rest = rest[1:]
+				}
+			}
+		})
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	s.found, s.both = kept, s.found
 	return nil
 }
 
@@ -263,6 +324,7 @@ func (s *Search) listValues(ctx context.Context, t *term, docs int) (err error) 
 			return err
 		}
 		s.batch.reset()
+		s.view.prefetchPairs(ids)
 		s.view.each(ids, func(id uint32) { s.batch.add(s.view.version, id) })
 		for _, l := range s.batch.labels {
 			accepted, err := t.matcher.Accepts(ctx, s.batch.value(l))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/prefetch"
 )
 
 // A View holds at least the series that were in the index when it was taken,
@@ -102,6 +103,18 @@ func (v View) Prefetch(docs []Doc) {
 		}
 	}
 	runtime.KeepAlive(read)
+}
+
+// prefetchPairs begins to fetch some pairs and their text, so that the cache misses overlap.
+func (v View) prefetchPairs(ids []uint32) {
+	v.reading(func() {
+		for _, id := range ids {
+			prefetch.Object(&v.pairs[id])
+		}
+		for _, id := range ids {
+			prefetch.Object(&v.text[v.pairs[id].text])
+		}
+	})
 }
 
 // Labels appends a series' labels to dst.
