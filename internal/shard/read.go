@@ -45,6 +45,7 @@ type reader struct {
 	buffers        headCopy // what copyHeads fills
 	ahead          *readAhead
 	cursors        []table.Cursor
+	sources        knownSources
 	used           int // of the cursors, by the incarnation being read
 	tenant         uint32
 	serial         uint64
@@ -372,8 +373,12 @@ func (r *reader) readBlocks(
 ) error {
 	maxT := r.maxT
 	first, last := lifetime.Bounds()
-	for _, b := range served.blocks {
-		if !b.Overlaps(r.tenant, minT, maxT) {
+	for i, b := range served.blocks {
+		if b.MaxT < minT || b.MinT > maxT {
+			continue
+		}
+		known := r.sources.block(i, b, r.tenant)
+		if !known.hasTenant {
 			continue
 		}
 		cursor := r.nextCursor()
@@ -381,7 +386,7 @@ func (r *reader) readBlocks(
 			continue
 		}
 		from := r.points.Len()
-		t, err := b.open()
+		t, err := known.open()
 		done := b.LossRecord
 		if err == nil && b.LossRecord {
 			err = checkLoss(cursor, t, r.key, minT, maxT)
@@ -407,7 +412,7 @@ func (r *reader) readBlocks(
 func (r *reader) readChunkFiles(into *chunk.Points, list []file, minT, maxT int64) error {
 	for i := range list {
 		f := &list[i]
-		if !f.overlaps(r.tenant, minT, maxT) {
+		if f.maxT < minT || f.minT > maxT || !r.sources.extent(i, f.Table, r.tenant).Overlaps(minT, maxT) {
 			continue
 		}
 		cursor := r.nextCursor()

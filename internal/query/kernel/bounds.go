@@ -15,6 +15,9 @@ type bounds struct{ lo, hi int32 }
 // fewSteps are too few for anything that is done to all steps together to be worth its start.
 const fewSteps = 4
 
+// fewToWalk steps and points together are gone through more quickly than vectors are set up.
+const fewToWalk = 24
+
 // spareBounds is the room after the bounds that the loops which find them may overwrite.
 const spareBounds = 16
 
@@ -30,7 +33,7 @@ func (s *WindowEvaluator) findBounds() {
 	s.stretching.isOfTimesAlone = false
 	s.bounds = slices.Grow(s.bounds[:0], g.Count+spareBounds)[:g.Count]
 	end, width := g.Start-s.window.Offset, s.window.Range
-	if isShort := g.Step > 1 && g.Step < (math.MaxInt32-width)/int64(g.Count+spareBounds); !isShort || g.Count <= fewSteps {
+	if isShort := g.Step > 1 && g.Step < (math.MaxInt32-width)/int64(g.Count+spareBounds); !isShort || g.Count <= fewSteps || g.Count+len(s.t) <= fewToWalk {
 		walkPoints(s.bounds, s.t, end, g.Step, width)
 	} else if !boundVectors(s.level, s.bounds, s.t, &s.indexes, end, g.Step, width) {
 		placePoints(s.bounds, s.t, end, g.Step, width)

@@ -64,10 +64,12 @@ type Buffer struct {
 
 // Next returns the slice to which to append the next entry.
 func (b *Buffer) Next() []byte {
-	const pieceSize = 128 << 10
+	const pieceSize, usualEntry = 128 << 10, 4 << 10
 	if len(b.piece) > pieceSize {
 		b.full = append(b.full, b.piece)
 		b.piece = make([]byte, 0, pieceSize+pieceSize/8)
+	} else if len(b.piece) > usualEntry {
+		b.piece = codec.Double(b.piece, usualEntry)
 	}
 	return b.piece
 }

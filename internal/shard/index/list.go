@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/shard/arena"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
@@ -46,6 +47,8 @@ func (l *list) add(pool *slab.Pool, lists *arena.Arena, n uint32) (isBookmark bo
 
 // appendRuns appends the runs of a list from a bookmark on, given the bytes that it has stored since, and its field more.
 func appendRuns(dst []run, from bookmark, stored []byte, more uint32) []run {
+	const usualBytesPerRun = 3
+	dst = codec.Double(dst, len(stored)/usualBytesPerRun+1)
 	var step uint64
 	start, i := from.number, 0
 	if from.stored.Empty() {

@@ -247,11 +247,22 @@ func (t *Table) Extents() []Extent { return t.extents }
 
 // Overlaps reports whether a tenant has rows about any time in [minT, maxT].
 func (t *Table) Overlaps(tenant uint32, minT, maxT int64) bool {
+	return t.ExtentOf(tenant).Overlaps(minT, maxT)
+}
+
+// ExtentOf returns nil if the tenant has no rows. The caller must not change the result.
+func (t *Table) ExtentOf(tenant uint32) *Extent {
 	i, ok := slices.BinarySearchFunc(t.extents, tenant, func(e Extent, tenant uint32) int {
 		return cmp.Compare(e.Tenant, tenant)
 	})
-	return ok && t.extents[i].MinT <= maxT && t.extents[i].MaxT >= minT
+	if !ok {
+		return nil
+	}
+	return &t.extents[i]
 }
+
+// Overlaps reports whether the extent, which may be nil, has any time in [minT, maxT].
+func (e *Extent) Overlaps(minT, maxT int64) bool { return e != nil && e.MinT <= maxT && e.MaxT >= minT }
 
 // Close closes the file.
 func (t *Table) Close() { _ = t.closer.Close() }
