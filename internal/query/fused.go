@@ -104,7 +104,8 @@ func (r *read) setAnswer(ctx context.Context, s span, out plan.Output, a *Answer
 
 // onCore runs this node's own part of the query in turns with other tenants' work.
 func (r *read) onCore(ctx context.Context, turns int, f func(context.Context) error) error {
-	return r.server.OnCore(ctx, scan.Request{Tenant: r.id, Background: r.options.Background, MaxWork: r.maxWork}, turns, f)
+	q := scan.Request{Tenant: r.id, Background: r.options.Background, MaxWork: r.maxWork, Outlook: r.options.Outlook}
+	return r.server.OnCore(ctx, q, turns, f)
 }
 
 // reserveLabels accounts for the answer's copy of the rows' labels, and for writing them out: several

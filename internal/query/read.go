@@ -527,7 +527,7 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 	request := r.request(tasks)
 	request.CatchUpTimeout = timeout
 	return fanout.Job[*scan.Reply]{
-		Replicas: replicas, Cost: cost, Large: large, Placement: placement, Background: r.options.Background,
+		Replicas: replicas, Cost: cost, Large: large, Placement: placement, Background: r.options.Background, Paced: request.IsOfEarlyPass(),
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			if c.Node == r.cfg.Network.Self() {
 				scheduler.GrowStack() // The scan runs on this goroutine.

@@ -29,7 +29,7 @@ func (q *Queue) lock() {
 	q.foreground.advance(q.now, q.pressure)
 	q.background.advance(q.now, q.pressure)
 	if q.allowance != nil {
-		q.allowance.advance(q.now, q.scheduler.Cores())
+		q.allowance.advance(q.now, q.scheduler.machine)
 	}
 	if q.foreground.recent < seldom {
 		q.idleAt = q.now
@@ -109,7 +109,7 @@ func (q *Queue) grant(f *flow, c *Claim) Permit {
 func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.advance(q.now, q.pressure)
 	if q.allowance != nil {
-		q.allowance.debt += cost
+		q.allowance.charge(cost)
 	}
 	paced := q.isPaced(f)
 	f.charge(cost, paced)

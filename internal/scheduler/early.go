@@ -2,36 +2,22 @@ package scheduler
 
 import "time"
 
-// This file gives early passes a fixed part of a node. They come due for every rule of every tenant that is held, which in
-// an overload is all, and their scans run on other nodes than the one that has admitted them. So each turn of such a scan
-// first waits here, and the tenant that has lately used least goes first. Invariants:
-//   - Over any time, the turns take at most earlyShare of the cores, and earlyBurst for each core besides.
-//   - No turn is refused, and the share does not shrink on a full node. So a pass may be late, but it ends.
+// This file keeps early passes to their allowance. They come due for every rule of every tenant that is held, which in
+// an overload is all, and their scans run on other nodes than the one that has admitted them. So each turn of their queries
+// first waits here, on whichever node it runs, and the tenant that has lately used least goes first. No turn is refused,
+// so a pass may be late, but it ends.
 
 const (
 	earlyShare = 0.06
 	// earlyBurst lets a short hold, or one of a few tenants, go by unpaced.
 	earlyBurst = 3 * time.Second
-	// costPerEarlyScan is what a scan costs outside its turns, on this node and on the one that asks.
-	costPerEarlyScan = 300 * time.Microsecond
+	// costPerEarlyJob is what a scan, or the merging of scans, costs outside its turns.
+	costPerEarlyJob = 300 * time.Microsecond
 )
-
-// An allowance is the token bucket of a Queue that has a share of the cores.
-type allowance struct {
-	share   float64
-	burst   time.Duration
-	debt    time.Duration
-	updated time.Duration
-}
-
-func (a *allowance) advance(now time.Duration, cores int) {
-	a.debt = max(0, a.debt-time.Duration(float64(now-a.updated)*a.share*float64(cores)))
-	a.updated = now
-}
 
 func (s *Scheduler) newEarlyQueue() *Queue {
 	q := s.NewQueue(QueueConfig{places: func(q *Queue, _ *flow) int64 {
-		if q.allowance.debt >= q.allowance.burst*time.Duration(s.Cores()) {
+		if q.allowance.isSpent() {
 			return 0
 		}
 		return unlimited()
@@ -47,7 +33,7 @@ func (j *Job) LimitToEarlyPasses() { j.early = true }
 func (t *Turn) awaitEarlyShare() (err error) {
 	claim := Claim{Flow: Flow{Tenant: t.job.flow.Tenant}, cost: turnLength}
 	if t.job.served.Load() == 0 {
-		claim.cost += costPerEarlyScan
+		claim.cost += costPerEarlyJob
 	}
 	t.share, err = t.job.scheduler.early.Acquire(t.ctx, claim)
 	return err

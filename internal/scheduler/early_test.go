@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ func (n node) earlyScan(tenant string, steps int, done *meter) time.Duration {
 }
 
 func TestEarlyPassesTakeAFixedShareHoweverManyTenantsAreHeld(t *testing.T) {
-	for _, pressure := range []int64{0, 100} {
+	for pressure, share := range map[int64]float64{0: 0.06, 100: 0.03} {
 		for _, held := range []int{3, 300} {
 			withCores(t, 2, func(n node) {
 				n.pressure.Store(pressure)
@@ -28,7 +29,7 @@ func TestEarlyPassesTakeAFixedShareHoweverManyTenantsAreHeld(t *testing.T) {
 					}()
 				}
 				time.Sleep(2 * time.Minute)
-				require.InDelta(t, 2*0.06, busy(done)[0], 0.02, "%d tenants at a pressure of %d%%", held, pressure)
+				require.InDelta(t, 2*share, busy(done)[0], share/3, "%d tenants at a pressure of %d%%", held, pressure)
 				require.Less(t, n.earlyScan("newcomer", 4, &meter{}), time.Second)
 				require.Less(t, n.work("healthy", true, 4, &meter{}), 5*time.Millisecond, "a window waits for none of them")
 			})
@@ -40,5 +41,45 @@ func TestTheEarlyPassesOfAShortHoldAreNotPaced(t *testing.T) {
 	withCores(t, 2, func(n node) {
 		const steps = int(4 * time.Second / step)
 		require.Equal(t, 4*time.Second, n.earlyScan("held", steps, &meter{}))
+	})
+}
+
+// A zone is dark for 150 s, and every tenant is held. The node has seven cores in name, and gets four.
+func TestWorkForHeldTenantsGivesWayOnAFullNodeThatIsStarved(t *testing.T) {
+	const fault, had = 150 * time.Second, 4
+	withCores(t, 7, func(n node) {
+		n.had.Store(had)
+		n.pressure.Store(100)
+		var passes, checks time.Duration
+		var mu sync.Mutex
+		for i := range 100 {
+			go func() {
+				for n.ctx.Err() == nil {
+					n.earlyScan(fmt.Sprint(i), 8, &meter{})
+					mu.Lock()
+					passes += 8 * step
+					mu.Unlock()
+				}
+			}()
+		}
+		for range fault / time.Millisecond {
+			if time.Sleep(time.Millisecond); n.MayCheckPanel() {
+				n.ChargePanelCheck(time.Millisecond)
+				checks += time.Millisecond
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		require.InDelta(t, 0.035, passes.Seconds()/(had*fault.Seconds()), 0.005, "early passes, with their burst")
+		require.InDelta(t, 0.013, checks.Seconds()/(had*fault.Seconds()), 0.002, "checks, with their burst")
+	})
+}
+
+func TestABurstOfEarlyPassesDoesNotStopThemOnceTheNodeIsFull(t *testing.T) {
+	withCores(t, 7, func(n node) {
+		n.earlyScan("first", int(30*time.Second/step), &meter{})
+		n.had.Store(2)
+		n.pressure.Store(100)
+		require.Less(t, n.earlyScan("second", 4, &meter{}), time.Second)
 	})
 }

@@ -45,6 +45,7 @@ type Scheduler struct {
 	small, large                    *Queue
 	writes, alerts, decoding, whole *Queue
 	stalled, early                  *Queue
+	checks                          checks
 	// starts has a queue for each class whose work is counted in places.
 	starts map[Class]*Queue
 
@@ -86,6 +87,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.writes.excess = &excess{}
 	s.stalled = s.NewQueue(QueueConfig{Room: func() int64 { return min(memoryForWrites()/2, 4*maxWriteBytes) }})
 	s.early = s.newEarlyQueue()
+	s.checks.allowance = allowance{share: checkShare, burst: checkBurst}
 	return s
 }
 

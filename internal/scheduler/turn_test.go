@@ -26,6 +26,7 @@ const overloadedDelay = 100 * time.Millisecond
 // machine is one whose other users a test plays.
 type machine struct {
 	cores    atomic.Int64
+	had      atomic.Int64 // unless it is 0, in place of the cores
 	pressure atomic.Int64 // in percent
 	stolen   atomic.Int64 // how long others take the processor in each large turn
 	yields   atomic.Int64
@@ -35,7 +36,7 @@ type machine struct {
 
 func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
-func (m *machine) Had() float64      { return float64(m.Cores()) }
+func (m *machine) Had() float64      { return float64(cmp.Or(m.had.Load(), m.cores.Load())) }
 func (m *machine) Yield()            { m.yields.Add(1) }
 func (m *machine) StandBack()        { time.Sleep(time.Duration(m.queued.Load())) }
 

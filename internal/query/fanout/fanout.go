@@ -75,6 +75,8 @@ type Job[R any] struct {
 	Unprobed bool
 	// Background says that no person is waiting, so that a hedge is seldom worth its cost.
 	Background bool
+	// Paced says that the nodes keep its calls waiting on purpose. One that is late then says nothing against its node.
+	Paced bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
 	// partitions except those refused; a node that fails has refused them all.
 	// An error is one that no other node would avoid, and ends the job.
@@ -224,6 +226,9 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 }
 
 func (r *run[R]) noteLoser(node rpc.NodeID) {
+	if r.job.Paced {
+		return
+	}
 	r.cfg.LostToHedge(node)
 	if r.job.Background && r.cfg.Stuck != nil {
 		r.cfg.Stuck(node)

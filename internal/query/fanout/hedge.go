@@ -24,6 +24,8 @@ const (
 	backgroundFactor = 10
 	// backgroundLateAfter is the least time after which its call is late. On a busy node it waits behind all else, and another node lacks its kept windows.
 	backgroundLateAfter = 2 * time.Second
+	// pacedLateAfter is the same for a paced job. Other nodes pace it too, so a hedge mostly does the work twice, and uses up those of dashboards.
+	pacedLateAfter = time.Minute
 )
 
 // Why says why a call was made.
@@ -76,7 +78,7 @@ func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Durati
 		slack := usualTrips * r.cfg.Usual()
 		elapsed, silence = elapsed-slack, silence-slack
 	}
-	mayBeLate := !r.job.Background || elapsed > backgroundLateAfter
+	mayBeLate := (!r.job.Background || elapsed > backgroundLateAfter) && (!r.job.Paced || elapsed > pacedLateAfter)
 	if r.job.Background {
 		elapsed = elapsed / backgroundFactor
 		silence = silence / backgroundFactor

@@ -66,11 +66,14 @@ type execution struct {
 	finished pipeline.Buffers
 }
 
+// IsOfEarlyPass reports whether the request's turns come out of the allowance of early passes.
+func (q *Request) IsOfEarlyPass() bool { return q.Background && q.Outlook.AsksForLagging() }
+
 // begin returns an execution, and the context for its work.
 func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease) (context.Context, *execution) {
 	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Scheduler.NewJob(q.Tenant, q.Background), lease: lease}
 	x.job.SetShareOfSeries(s.cfg.Store.ShareOfSeries(q.Tenant))
-	if q.Background && q.Outlook.AsksForLagging() {
+	if q.IsOfEarlyPass() {
 		x.job.LimitToEarlyPasses()
 	}
 	ctx, x.stop = context.WithCancelCause(ctx)
@@ -85,7 +88,7 @@ func (x *execution) end() Work {
 		x.cfg.Spent(x.Request.Tenant, x.Background, x.points.Load(), x.job.Charged())
 	}
 	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
-		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy}
+		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy, charged: x.job.Charged()}
 }
 
 // Grow accounts for working memory.

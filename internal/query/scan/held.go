@@ -27,12 +27,9 @@ const (
 	maxCheckedSeries = 2000
 	// heldBy is how far beyond its lateness a watermark must be behind for the tenant to be looked into.
 	heldBy = 4 * time.Second
-	// A node checks so many series a second, with a burst of so many, and each request counts for some more. The loss of
-	// a zone holds all tenants, and to check every panel then took a fifth of the cores that were left.
-	checkedPerSecond, checkedAtOnce, checkedPerRequest = 20_000, 200_000, 50
-	// A check that takes longer than so much for each series counts by its time. So checks take a sixth of a core at most,
-	// and less where they have to wait for one.
-	timePerChecked = 8 * time.Microsecond
+	// A check counts against the node's allowance by the time of its turns, but at least so much for each series. The request
+	// counts for some more.
+	timePerChecked, timePerRequest = 8 * time.Microsecond, 400 * time.Microsecond
 )
 
 // Check says when a node checks the selected series by its own replicas' outlook.
@@ -82,7 +79,7 @@ func (s *Server) outlookToCheck(q *Request, t *tenant.Tenant, replicas []Replica
 	if !slices.ContainsFunc(q.Tasks, func(t Task) bool { return t.MaxT > mark }) {
 		return nil
 	}
-	mayCheck := s.checks.TokensAt(s.cfg.Clock.Now()) > 0
+	mayCheck := s.cfg.Scheduler.MayCheckPanel()
 	var o watermark.Outlook
 	for i, r := range replicas {
 		own := r.Outlook(t)
@@ -117,11 +114,10 @@ var errUnchecked = errors.New("the series could not be checked")
 func (s *Server) executeChecked(
 	ctx context.Context, q Request, o *watermark.Outlook, partitions []model.Partition, lease *budget.Lease, reply *Reply,
 ) ([]pieces, error) {
-	now, began := s.cfg.Clock.Now(), s.cfg.Clock.Mono()
 	q.Outlook, q.MaxSeries = o, min(maxCheckedSeries, cmp.Or(q.MaxSeries, maxCheckedSeries))
 	results, err := s.execute(ctx, &q, partitions, lease, reply)
-	effort := max(reply.Work.Series, int64((s.cfg.Clock.Mono()-began)/timePerChecked))
-	s.checks.ReserveN(now, checkedPerRequest+int(min(effort, maxCheckedSeries)))
+	least := time.Duration(min(reply.Work.Series, maxCheckedSeries)) * timePerChecked
+	s.cfg.Scheduler.ChargePanelCheck(timePerRequest + max(reply.Work.charged, least))
 	if errors.Is(err, kernel.ErrNeedsEngine) {
 		return nil, err
 	}

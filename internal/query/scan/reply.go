@@ -79,6 +79,8 @@ type Work struct {
 	Behind time.Duration
 	// Queued and Busy are the times spent waiting for cores and on them, summed over all workers.
 	Queued, Busy time.Duration
+	// charged is Busy without most of the time for which the threads were off their cores. It stays on the node.
+	charged time.Duration
 }
 
 // encode writes a protobuf header and then the results. Those can be hundreds of megabytes, and protobuf would copy

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/time/rate"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -78,12 +77,11 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	reserve *Reserve
-	checks  *rate.Limiter
 }
 
 // NewServer returns a Server.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, reserve: NewReserve(cfg.Scheduler, cfg.Memory), checks: rate.NewLimiter(checkedPerSecond, checkedAtOnce)}
+	return &Server{cfg: cfg, reserve: NewReserve(cfg.Scheduler, cfg.Memory)}
 }
 
 var errReplaced = errors.New("a replica was removed while it was being read")
