@@ -24,9 +24,9 @@ A heartbeat never passes a handshake that waits for the node. A handshake that t
 - a handshake that it has delayed by 2 s fails,
 - a connection that it has delayed by 4.5 s brings no request,
 - it turns a connection away, or
-- handshakes have kept one heartbeat waiting for 4 s, or for 1 s within half a minute of a report.
+- handshakes have kept one heartbeat waiting for 6 s, or for 1 s within half a minute of a report.
 
-The first two times are those for a pause of the whole process. `api/conntrack/delays.go` has the rule.
+The first three times are about those for a pause of the whole process. The runs above had 4 s for the third. We raised it once the heartbeats could bear that, since a full-size run had a node whose slowest writes took 8 s. `api/conntrack/delays.go` has the rule.
 
 ## Options
 
@@ -60,7 +60,7 @@ We read every place that starts a new epoch, or holds all tenants.
 
 ## The price
 
-- While handshakes are slow, all watermarks lag by up to 4 s more, and a flood is throttled 3 s later.
+- While handshakes are slow, all watermarks lag by up to 6 s more, and a flood is throttled 5 s later.
 - A client that gives up after less than 4.5 s and still finishes its handshake is not seen. It never was in a pause. We know of no sender whose default timeout is under 5 s, and confirmation covers its retry.
 - A pause of over 4.5 s now holds every tenant if it leaves a spare connection with TLS. That had been a hole, since the connection may be that of a sender which gave up.
 

@@ -10,7 +10,7 @@ With `--tls-cert`, anyone who can reach a node and keeps more handshakes waiting
 
 ## How it shows
 
-[At full size](../twice-harborlight.md), on hosts that withheld up to half of a machine, ordinary senders brought it on three times in twelve minutes. [That is mended](../slow-handshakes.md): handshakes that are only slow, for up to 4 s, hold nobody. The rest of this page was written before.
+[At full size](../twice-harborlight.md), on hosts that withheld up to half of a machine, ordinary senders brought it on three times in twelve minutes. [That is mended](../slow-handshakes.md): handshakes that are only slow, for up to 6 s, hold nobody. The rest of this page was written before.
 
 3,000 clients replayed handshakes from one address, and held a tenant at another: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time. The first case had one open connection with a `read` token, which spares an address from being throttled. Since the fix of [X17](x17-throttled-with-a-stranger.md), a stranger can do it too.
 

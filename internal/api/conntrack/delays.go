@@ -25,9 +25,10 @@ const (
 	leastDelay, longDelay = 2 * time.Second, 4500 * time.Millisecond
 	// requestGrace is how long CatchUp waits for the request that a slow handshake has kept back.
 	requestGrace = 500 * time.Millisecond
-	// calmRounds is how many times handshakePatience CatchUp waits, unless there has been a flood within floodMemory. Heartbeats
-	// that are both late and of a new epoch count as an outage, so a flood must not bring that about again and again.
-	calmRounds, floodMemory = 4, 30 * time.Second
+	// calmRounds is how many times handshakePatience CatchUp waits, unless there has been a flood within floodMemory. That is
+	// about as long as the heartbeats leave a slow node to the probes. Heartbeats that are both late and of a new epoch count as an
+	// outage, so a flood must not bring that about again and again.
+	calmRounds, floodMemory = 6, 30 * time.Second
 )
 
 // A delay is how long the node has kept a connection waiting for its handshake. Its times are the Listener's.
