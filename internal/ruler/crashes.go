@@ -40,7 +40,9 @@ func (s *step) runGuarded(ctx context.Context) (due int64, err error) {
 
 func (s *step) runEarlyGuarded(ctx context.Context, pass *rules.EarlyPass) error {
 	progress := &s.work.early.progress
-	err := s.cfg.Guard.Run(ctx, s.guarded("early pass", ""), func(ctx context.Context) error { return pass.Run(ctx, earlyStore{s}, progress) })
+	store, began := &earlyStore{step: s}, s.cfg.Clock.Mono()
+	err := s.cfg.Guard.Run(ctx, s.guarded("early pass", ""), func(ctx context.Context) error { return pass.Run(ctx, store, progress) })
+	s.cfg.Processors.ChargeEarlyPass(s.tenantID, s.cfg.Clock.Mono()-began-store.waited)
 	if errors.As(err, new(*crashguard.Error)) {
 		*progress = rules.EarlyProgress{}
 	}

@@ -35,6 +35,8 @@ type earlyWork struct {
 	asleep bool
 	// restedAt is the monotonic time at which the group has rested from its last pass.
 	restedAt time.Duration
+	// putOffAt is the monotonic time since which its passes have been put off, or zero. See early_places.go.
+	putOffAt time.Duration
 }
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
@@ -97,7 +99,18 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting, pass.Successor = s.source.EndedAt, s.work.succession.Lasting, s.work.succession.Only
 	}
-	if !s.readAhead(ctx, &pass) {
+	hasWork, isPutOff := !s.readAhead(ctx, &pass), false
+	if hasWork {
+		end, isWhole := s.beginWholePass()
+		defer end()
+		if isPutOff = !isWhole; isPutOff {
+			s.metrics.earlyPutOff.Inc()
+			hasWork = pass.KeepToUrgent(&work.ahead, &work.progress)
+		}
+	} else {
+		work.putOffAt = 0
+	}
+	if hasWork {
 		leave, err := s.admit(ctx, scheduler.EarlyPass)
 		if err != nil {
 			return // This node no longer leads.
@@ -112,21 +125,23 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	if pass.ForNotice {
 		s.noteWithheld(pass.Withheld(&work.progress))
 	}
-	now := s.cfg.Clock.Mono()
+	s.planNextPass(&pass, began, isPutOff)
+}
+
+// planNextPass follows a pass that began at a monotonic time. What has been put off waits for the next window.
+func (s *step) planNextPass(pass *rules.EarlyPass, began time.Duration, isPutOff bool) {
+	work, now := &s.work.early, s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
-	if due := work.progress.Unconfirmed(); due != 0 {
+	if due := work.progress.Unconfirmed(); due != 0 && !isPutOff {
 		work.limitDue = min(work.limitDue, max(s.confirmedAt(due), s.outlook.Limit))
 	}
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
 	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
 	work.retryAt, work.asleep = 0, false
-	if work.progress.Waiting() {
+	if work.progress.Waiting() && !isPutOff {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
 	}
 }
-
-// earlyStore implements rules.EarlyStore.
-type earlyStore struct{ *step }
 
 // QueryRange implements rules.Store.
 func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matrix, []query.LaggingSeries, error) {
@@ -173,38 +188,4 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
 	}
 	return matrix, answer.Lagging, nil
-}
-
-func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
-	if err := s.commit(ctx, s.withRecovery(op)...); err != nil {
-		return err
-	}
-	if state := s.state(); state == nil || state.Next != op.Expect || state.Revision != op.Revision {
-		return waitf(WaitLog, "the group has moved on, and may have refused the transitions")
-	}
-	return nil
-}
-
-func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {
-	// logged is 0 unless the rule state has the group's present definition.
-	logged := func() int64 {
-		if ahead := s.owner.Rules().Ahead(s.lane); ahead != nil && ahead.Revision == s.source.Revision {
-			return ahead.Through
-		}
-		return 0
-	}
-	if state := s.state(); state != nil && logged() < through {
-		op := rulestate.RecordAhead{Group: s.lane, Expect: state.Next}
-		op.Ahead = rulestate.Ahead{Revision: s.source.Revision, Through: through}
-		if logged() == 0 {
-			op.Ahead.Source = s.source.YAML.Bytes()
-		}
-		if err := s.commit(ctx, op); err != nil {
-			return err
-		}
-	}
-	if logged() < through {
-		return waitf(WaitLog, "the group has moved on, so it may not record ahead")
-	}
-	return nil
 }

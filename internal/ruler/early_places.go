@@ -1,6 +1,11 @@
 package ruler
 
-// Early passes have a fixed part of each node's processors, and their scans wait for it (see scheduler.Job.LimitToEarlyPasses).
+import (
+	"cmp"
+	"time"
+)
+
+// Early passes have a small part of each node's processors, and their scans wait for it (see scheduler.Job.LimitToEarlyPasses).
 // So when most tenants are held, a pass is slow, and its group can do nothing else meanwhile. Only a few may therefore be
 // under way: in their own tier, and as many again in the others, whose places are for windows.
 const maxEarlyPasses = 64
@@ -33,4 +38,34 @@ func (s *step) leavePassPlace() {
 	if s.hasPassPlace {
 		s.passesInOtherTiers.Add(-1)
 	}
+}
+
+// If slow passes took all those places, no other group could even read ahead, and a new breach would wait for a whole round of
+// them. So while some are slow, a crowded node lets only a few evaluate their whole groups. The others keep to their urgent rules
+// (rules/urgent.go) until their next window. A group may have one more of the places for each while that it has been put off. So
+// the longest waiting go first, and no group is put off for good.
+const (
+	leastWholePasses, mostWholePasses = 32, maxEarlyPasses - 8
+	wholePassPlacePer                 = 15 * time.Second
+	// Passes are short of processor time if so many have been under way for so long.
+	manySlowPasses, slowPass = 8, 500 * time.Millisecond
+)
+
+// beginWholePass reports whether the step may evaluate all rules early. It must call end in either case.
+func (s *step) beginWholePass() (end func(), ok bool) {
+	work, now := &s.work.early, s.cfg.Clock.Mono()
+	since := cmp.Or(work.putOffAt, now)
+	places := min(leastWholePasses+int64((now-since)/wholePassPlacePer), mostWholePasses)
+	if s.wholePasses.Add(1) > places && s.crowded && s.slowPasses.Load() >= manySlowPasses {
+		s.wholePasses.Add(-1)
+		work.putOffAt = since
+		return func() {}, false
+	}
+	work.putOffAt = 0
+	slow := time.AfterFunc(slowPass, func() { s.slowPasses.Add(1) })
+	return func() {
+		if s.wholePasses.Add(-1); !slow.Stop() {
+			s.slowPasses.Add(-1)
+		}
+	}, true
 }

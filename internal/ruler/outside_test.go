@@ -104,6 +104,8 @@ func (w *world) View(context.Context, string) (*query.View, error) {
 
 func (w *world) Overloaded() bool { return false }
 
+func (w *world) ChargeEarlyPass(string, time.Duration) {}
+
 func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	w.parses.Add(1)
 	work()
@@ -122,6 +124,9 @@ func (w *world) AdmitRules(ctx context.Context, _ string, class scheduler.Class)
 // EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.
 func (w *world) EvaluateBatch(ctx context.Context, _ string, requests []query.Request, o query.Options) []*query.Answer {
 	w.queries.Add(1)
+	if allowance := w.earlyAllowance.Load(); allowance != nil && o.Outlook.AsksForLagging() {
+		_ = allowance.Wait(ctx) // The answers fail if ctx has ended.
+	}
 	answers := make([]*query.Answer, len(requests))
 	for i, r := range requests {
 		if w.fails("bug-in-batch") && strings.Contains(r.Expr.String(), "costly") {

@@ -120,6 +120,7 @@ type Engine interface {
 type Processors interface {
 	RunWhole(ctx context.Context, tenant string, work func()) error
 	Overloaded() bool
+	ChargeEarlyPass(tenant string, took time.Duration)
 }
 
 // Writer stores the output of rules. It leaves out, and returns, each new series that would take
@@ -168,6 +169,7 @@ type metrics struct {
 	delay, duration                 prometheus.Histogram
 	evaluations, failures           prometheus.Counter
 	earlyEvaluations, earlyFailures prometheus.Counter
+	earlyPutOff                     prometheus.Counter
 	gapChecks, readAhead            prometheus.Counter
 	setAside                        *prometheus.CounterVec
 	waits                           *prometheus.CounterVec
@@ -197,6 +199,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		}),
 		earlyEvaluations: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_early_evaluations_total", Help: "Rules evaluated ahead of their tenant's watermark, for the alerts whose series are complete.",
+		}),
+		earlyPutOff: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_early_passes_put_off_total", Help: "Early passes that kept to the rules which were about to fire, for lack of processor time.",
 		}),
 		readAhead: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_reads_ahead_total", Help: "Rules read on time while their tenant's watermark was held. One without a result needs no early evaluation.",

@@ -70,7 +70,8 @@ type Scheduler struct {
 	askers         recentAskers
 	unpaged        unpagedBook
 
-	passesInOtherTiers atomic.Int64 // see maxEarlyPasses
+	passesInOtherTiers      atomic.Int64 // see maxEarlyPasses
+	wholePasses, slowPasses atomic.Int64 // see beginWholePass
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.

@@ -91,6 +91,9 @@ type world struct {
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
 
+	// earlyAllowance, if it is set, paces the batches of early passes.
+	earlyAllowance atomic.Pointer[rate.Limiter]
+
 	guarantee *rate.Limiter
 
 	database

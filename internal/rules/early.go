@@ -70,6 +70,8 @@ type EarlyPass struct {
 	Crowded bool
 	// quiet is what ReadAhead has found.
 	quiet map[*Rule]bool
+	// only, unless it is nil, has the rules to evaluate. See KeepToUrgent.
+	only map[*Rule]bool
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -219,6 +221,9 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 		}
 		if e.quiet[r] {
 			e.passOverQuiet(r, progress)
+			continue
+		}
+		if e.only != nil && !e.only[r] {
 			continue
 		}
 		outlook, ok := e.outlookFor(r)

@@ -51,3 +51,12 @@ func (t *Turn) acquireEarly() (err error) {
 	}
 	return err
 }
+
+// ChargeEarlyPass counts work that a pass has done outside any turn. The turns that follow wait for that much longer.
+func (s *Scheduler) ChargeEarlyPass(tenant string, took time.Duration) {
+	q := s.early
+	q.lock()
+	defer q.mu.Unlock()
+	// The wall clock also runs while the process is paused.
+	q.charge(q.flowOf(Flow{Tenant: tenant}), min(took, burstPerCore))
+}

@@ -83,3 +83,12 @@ func TestABurstOfEarlyPassesDoesNotStopThemOnceTheNodeIsFull(t *testing.T) {
 		require.Less(t, n.earlyScan("second", 4, &meter{}), time.Second)
 	})
 }
+
+func TestTheOwnWorkOfAPassComesOutOfTheAllowance(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		for range 36 {
+			n.ChargeEarlyPass("held", 100*time.Millisecond)
+		}
+		require.InDelta(t, (3.6-3)/0.06, n.earlyScan("held", 1, &meter{}).Seconds(), 0.1)
+	})
+}

@@ -38,6 +38,8 @@ func (l *life) EvaluateBatch(ctx context.Context, id string, requests []query.Re
 	return answers
 }
 
+func (l *life) ChargeEarlyPass(string, time.Duration) {}
+
 func (l *life) Overloaded() bool { return l.starved.Load() }
 
 func (l *life) RunWhole(_ context.Context, _ string, work func()) error {
