@@ -78,3 +78,13 @@ func TestOneMoveOfAnOldSeriesIsNoSignOfRoaming(t *testing.T) {
 	require.Equal(t, 1, roamersAfter(9))
 	require.Zero(t, roamersAfter(9, 9, 9, 9))
 }
+
+func TestRunningSeriesAreCountedUpToTheEndOfEachSelection(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	for i, metric := range []string{"a", "b", "c"} {
+		at := anHour + 60_000*int64(i)
+		sh.Append("acme", Origin{Via: 7, At: at, Lasting: true}, []model.Series{point("acme", at, 1, "__name__", metric)})
+	}
+	until := func(to int64) WrittenSeries { return WrittenSeries{Tenant: "acme", To: anHour + to} }
+	require.Equal(t, []int{2, 0, 1}, sh.CountRunning([]WrittenSeries{until(60_000), until(-1000), until(59_000)}))
+}
