@@ -1,6 +1,6 @@
 # Cheaper decoding
 
-Date: 2027-01-08. Status: current.
+Date: 2027-01-08. Status: current, but the pattern of remote write 1.0 [has been replaced](a-target-is-read-once.md).
 
 **Problem.** Decompressing, decoding, hashing and encoding took a fifth of a point's cost in remote write 1, and other formats cost up to twice as much in all. The target for each was 1.3 times remote write 1.
 

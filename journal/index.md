@@ -102,7 +102,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-08 | [Trouble makes less work](calm-in-trouble.md) | current |
 | 2027-01-08 | [Making pairs cheap to read](cheap-pairs.md) | partly replaced |
 | 2027-01-08 | [Cheaper rounds of the log](cheap-rounds.md) | current |
-| 2027-01-08 | [Cheaper decoding](cheaper-decoding.md) | current |
+| 2027-01-08 | [Cheaper decoding](cheaper-decoding.md) | partly replaced |
 | 2027-01-08 | [A target's times and labels, once in a block](compact-blocks.md) | current |
 | 2027-01-08 | [How does a team contain a burst without a person?](containing-a-burst.md) | partly replaced |
 | 2027-01-08 | [A node's death and return](death-and-return.md) | current |
@@ -166,6 +166,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md) | partly replaced |
 | 2027-01-10 | [What does a rule cost once its tenant has one partition?](a-rule-on-its-own-node.md) | current |
 | 2027-01-10 | [A server of our own for gRPC's port](a-server-for-grpc.md) | current |
+| 2027-01-10 | [A target's labels are read once](a-target-is-read-once.md) | current |
 | 2027-01-10 | [How do all series of a target get the same half?](a-targets-half.md) | partly replaced |
 | 2027-01-10 | [Why were dashboards slow while a zone was dark?](a-zone-at-full-load.md) | current |
 | 2027-01-10 | [An import that exits with 0 has each point once](an-import-that-is-whole.md) | current |

@@ -53,6 +53,7 @@ Every change of 0.1.0 and 0.2.0, the bug fixes of 0.3.0, and the longer lists of
 
 ### Fixed in 0.5.0
 
+- Many deletions in a large partition no longer fill a node's memory (W2200).
 - Sums no longer count a series twice when a Datadog Agent flushes with new tags before it has announced them (W600).
 - A standby no longer misses deletions after the cluster that it follows has gone back (W1201), and what a rule recorded from a promotion's gap stays marked when the rule is edited or deleted (W1200).
 - Alerts wait for the retries of gRPC requests that a busy node had not yet read when their connection was reset (W1000).
