@@ -209,6 +209,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	f.renumberByLeaders(numbers, count)
 	// This is a counting sort. Each pair's end is moved back to its start as its halves are placed.
 	f.pairing.starts = append(f.pairing.starts[:0], make([]int32, count+1)...)
 	starts := f.pairing.starts
@@ -283,6 +284,32 @@ func (f *finder) numberPairs(ctx context.Context, lived int) (numbers []int32, c
 	}
 	f.series = f.series[:kept]
 	return numbers[:kept], len(known), nil
+}
+
+// renumberByLeaders puts the pairs in the order of their preferred halves, which are mostly the only ones that are read. Two
+// servers meet their targets in different orders, so otherwise a read would jump to and fro in every file.
+func (f *finder) renumberByLeaders(numbers []int32, count int) {
+	rank := func(i int32) uint64 { return f.incarnations[f.series[i]].id.Rank() }
+	f.pairing.starts = append(f.pairing.starts[:0], make([]int32, count)...)
+	leaders := f.pairing.starts
+	for i, n := range numbers {
+		leaders[n] = int32(i)
+	}
+	for i, n := range numbers {
+		if rank(int32(i)) < rank(leaders[n]) {
+			leaders[n] = int32(i)
+		}
+	}
+	// A leader's position gives way to its pair's new number, which is complemented to tell it from a position.
+	var next int32
+	for i, n := range numbers {
+		if leaders[n] == int32(i) {
+			leaders[n], next = ^next, next+1
+		}
+	}
+	for i, n := range numbers {
+		numbers[i] = ^leaders[n]
+	}
 }
 
 // hasLived reports whether an incarnation, or an earlier one of its series, has lived in the span.

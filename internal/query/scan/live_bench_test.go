@@ -58,8 +58,19 @@ func liveNode(b *testing.B) *Server {
 			liveSeries(pod, "", "even", "errors"), liveSeries(pod, "a", "even_pair"), liveSeries(pod, "b", "even_pair"),
 		}
 	}
+	// Each of two servers has met its targets in an order of its own, as after a start.
+	var mixed [2 * livePods][]model.Series
+	for i, n := range random.Perm(len(mixed)) {
+		mixed[i] = liveSeries(n/2, "ab"[n%2:][:1], "mixed_pair")
+	}
 	for scrape := range int64(liveScrapes) {
 		now := liveStart + scrape*liveInterval
+		for n, batch := range mixed {
+			for _, s := range batch {
+				s.Points[0] = model.Point{T: now + int64(n*7)%liveInterval, V: s.Points[0].V + float64(random.IntN(300))}
+			}
+			sh.Append("t", shard.Origin{At: now}, batch)
+		}
 		for pod, targets := range pods {
 			stamp := now + random.Int64N(10_000)
 			for n, batch := range targets {
@@ -122,7 +133,7 @@ func BenchmarkLiveNode(b *testing.B) {
 		})
 	}
 	named := labels.MustNewMatcher(labels.MatchNotEqual, "container", "")
-	for _, metric := range []string{"even", "uneven", "even_pair", "uneven_pair"} {
+	for _, metric := range []string{"even", "uneven", "even_pair", "uneven_pair", "mixed_pair"} {
 		run("panel/"+metric, func(*labels.Matcher) []Task { return []Task{sumOfRates(metric, 241, []string{"namespace"})} })
 		run("refresh/"+metric, func(*labels.Matcher) []Task { return []Task{sumOfRates(metric, 7, []string{"namespace"})} })
 	}
