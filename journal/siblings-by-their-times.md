@@ -24,4 +24,4 @@ The only bound left is on the points that are fetched: about four million, which
 - **A stamped series need not skip the wait.** Its first point used to be shown at once, since it is of no scrape, and its predecessor ended with either half's marker. But a predecessor with even stamps looks steady, and the other half is then not read. Both were shown for up to 15 s, where one server shows them for 2. A stamped point now goes by its half's next scrape, so it waits for the speaking half as any other does, and the special case is gone.
 
 `BenchmarkChangingTargets` is as fast as on c8a3432e. In three alternating runs on a busy machine, the graph of a selector took 39 to 49 ms against 34 to 49 on one node, and 85 to 91 against 88 to 103 on six.
-A metric of over 256 series without `up` is now fetched where it was not, once for each node of a query in which one of its series begins or ends. We did not measure that. [W601](bugs/w601-a-pair-without-up-can-still-overlap.md) is what is left.
+A metric of over 256 series without `up` is now fetched where it was not, once for each node of a query in which one of its series begins or ends. We did not measure that. Rules [have since learned to go beyond the bound](bugs/w601-a-pair-without-up-can-still-overlap.md).

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -90,9 +89,6 @@ func TestASeriesWithEvenStampsStandsBesideItsSuccessorNoLongerThanOnOneServer(t 
 }
 
 func TestWithoutUpAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer(t *testing.T) {
-	if knownbug.Open(t, "W601", "seconds with both roles") {
-		return
-	}
 	requireNoLongerOverlap(t, nil)
 }
 

@@ -34,6 +34,9 @@ func (e *Engine) fetchWitnesses(
 		Engine: e, id: t.ID, tenant: t, options: Options{Background: q.Background}, began: e.cfg.Clock.Mono(), lease: lease,
 		retention: q.Retention, sureTime: q.SureTime, maxSeries: q.MaxSeries,
 	}
+	if q.Slice.To != 0 {
+		r.slice = &q.Slice
+	}
 	if r.readIndexes, err = e.prober.Probe(ctx, partitions); err != nil {
 		return nil, nil, err
 	}

@@ -29,10 +29,20 @@ type Neighbours interface {
 	// error is that of the read.
 	FetchUp(model.Partition, WitnessSearch) ([]pair.Witness, error)
 	// FetchSiblings reads all partitions. It returns nil if the metric has too many series, and the answer then says so.
-	FetchSiblings(WitnessSearch) (*pair.Siblings, error)
+	FetchSiblings(WitnessSearch, Effort) (*pair.Siblings, error)
 	// NoteUnreadable has FetchUp ask for the partitions here too, since this node has failed to read witnesses in them.
 	NoteUnreadable()
 }
+
+// An Effort says what a rule does if a series has too many siblings, since it cannot pass on a warning. A query gives up.
+type Effort int
+
+// The efforts, from the least.
+const (
+	GiveUp Effort = iota
+	Sample
+	ReadAll
+)
 
 // A WitnessSearch names a target's witnesses in a span of time.
 type WitnessSearch struct {
@@ -183,7 +193,7 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 	}
 	s.SetScrapes(w.scrapesFor(s, hearings))
 	for _, span := range s.TakeoversNear(changes) {
-		siblings, err := w.siblings(WitnessSearch{target, span, s.metric()})
+		siblings, err := w.siblings(WitnessSearch{target, span, s.metric()}, GiveUp)
 		if failure = cmp.Or(failure, err); siblings != nil {
 			s.Hold(span, siblings)
 		}
@@ -207,9 +217,9 @@ type hearing struct {
 	found []pair.Witness
 	own   []int
 	// lineage, unless it is 0, is the ID of the last of found, which is among the siblings of some metric.
-	lineage       int
-	metric        string
-	knowsSiblings bool
+	lineage                 int
+	metric                  string
+	knowsSiblings, isSample bool
 }
 
 func (h hearing) hasUp() bool {
@@ -247,7 +257,12 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 	if search.Metric != "" {
 		return h, nil
 	}
-	siblings, err := w.siblings(WitnessSearch{search.Target, search.Span, s.metric()})
+	search.Metric = s.metric()
+	siblings, err := w.siblings(search, Sample)
+	if h.isSample = siblings != nil && siblings.IsSample; h.isSample && siblings.LineageOf(s.Pair, search.Span) == nil {
+		h.isSample = false
+		siblings, err = w.siblings(search, ReadAll)
+	}
 	if h.knowsSiblings = siblings != nil; h.knowsSiblings {
 		if l := siblings.LineageOf(s.Pair, search.Span); l != nil {
 			h.own, h.found = append(h.own, len(h.found)), append(slices.Clip(h.found), l.Witness)
@@ -257,11 +272,11 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 	return h, err
 }
 
-func (w *Witnesses) siblings(search WitnessSearch) (*pair.Siblings, error) {
+func (w *Witnesses) siblings(search WitnessSearch, effort Effort) (*pair.Siblings, error) {
 	if w.neighbours == nil {
 		return nil, nil
 	}
-	return w.neighbours.FetchSiblings(search)
+	return w.neighbours.FetchSiblings(search, effort)
 }
 
 // selectionOf selects all of a search's target on this node.
@@ -296,7 +311,7 @@ func (w *Witnesses) scrapesFor(s Subject, hearings []hearing) pair.Scrapes {
 	var name []byte
 	var seen [][]pair.Sighting
 	for _, h := range hearings {
-		name = codec.AppendString(strconv.AppendBool(name, h.fetchedUp), h.metric)
+		name = codec.AppendString(strconv.AppendBool(strconv.AppendBool(name, h.fetchedUp), h.isSample), h.metric)
 		name = codec.AppendVarints(name, int64(h.lineage), h.MinT, int64(len(h.own)))
 		for _, i := range h.own {
 			name, seen = codec.AppendCount(name, i), append(seen, h.found[i].Seen)

@@ -1046,7 +1046,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V1201: a small panel could miss a host's new tags](v1201-small-panel-missed-new-tags.md)
 - [W500: a slow series of one half is hidden until its next point](w500-a-slow-series-of-the-second-half.md)
 - [W600: a flush that overtook the announcement of its tags doubled a sum](w600-a-flush-before-its-announcement.md)
-- [W601: without `up`, a pair can still show a series beside its successor **(open)**](w601-a-pair-without-up-can-still-overlap.md)
+- [W601: without `up`, a pair showed a series beside its successor](w601-a-pair-without-up-can-still-overlap.md)
 - [W1100: `apply --prune` with a wrong folder emptied a tenant](w1100-a-wrong-folder-emptied-a-tenant.md)
 - [W1101: `diff` and `starter agent` printed credentials](w1101-two-commands-printed-credentials.md)
 - [W1102: a full budget failed the queries with a pattern on its label](w1102-a-full-budget-failed-queries-with-a-pattern.md)

@@ -50,7 +50,7 @@ A node that lacks a target's `up` [fetches it](../a-targets-half.md#a-node-witho
 
 The other ways to show both series are [mended by a series' siblings](../a-pair-keeps-its-pace.md#a-change-of-label), for a metric of up to 256 series in a target. The tests are `TestALabelThatChangesTwiceAtATakeoverShowsOneSeries`, `TestAPairShowsEveryRoleAndOneAtATimeThoughItsPreferredHalfDies`, `TestAChangeOfLabelIsShownOnceWhateverTheTarget` and `TestAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer`. An `up` that is far or unreadable takes the path of one that is not sent, and has no test of its own.
 
-That bound, and the series with even stamps, [went with a digest of the siblings](../siblings-by-their-times.md). The double counts that are left are [W601](w601-a-pair-without-up-can-still-overlap.md), so this page has only the late start.
+That bound, and the series with even stamps, [went with a digest of the siblings](../siblings-by-their-times.md). The double counts that were left went with [W601](w601-a-pair-without-up-can-still-overlap.md), so this page has only the late start.
 
 ## The test
 

@@ -1,21 +1,34 @@
-# W601: without `up`, a pair can still show a series beside its successor
+# W601: without `up`, a pair showed a series beside its successor
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+## How it showed
 
-Cause: HA pairs
+It was what [the digest of siblings](../siblings-by-their-times.md) had left of [T730](t730-a-change-of-label-without-witnesses.md)'s double counts. Where a pair's target had no readable `up`, a change of label could count twice for an interval or two. That happened in a rule, if the metric had over about 14,000 series there or a lost block held `up`. It happened in any answer if the target stamped its points and `track_timestamps_staleness` was on.
 
-**This bug is open.** It is what [the digest of siblings](../siblings-by-their-times.md) has left of [T730](t730-a-change-of-label-without-witnesses.md)'s double counts.
+## The causes and the fixes
 
-## Known issue
+| Case | Cause | Fix |
+|---|---|---|
+| Too many siblings | A rule went on without witnesses, since failing it would lose its pages | It takes one in 256 of them. Any series that the same scrape has seen knows when the halves scraped. A series whose scrape is not in the sample has the rule read them all, in 32 slices |
+| A lost block | Witnesses are sought up to half an hour back, and the rule reads ten minutes. So a block that it did not need hid `up` and the siblings alike | It asks again for just the time that it reads |
+| Stamped points | A successor's first point and its predecessor's marker have different times, so nothing linked them, and the marker looked like a failed scrape | A failed scrape ends all of a target's series. So a marker that is out of step is linked to a sibling that began since the last point and has outlived the marker. The marker then goes by the scrape of that stamp |
 
-Where a pair's target has no readable `up`, a change of label can count twice for an interval or two: in a rule, if the metric has over about 14,000 series there or a lost block held `up`, and in any answer, if the target stamps its points and `track_timestamps_staleness` is on. In the first case a query's answer says so. Give such alerts a `for` of two intervals.
+A query still gives up beyond the bound, and says so with `overlap:`.
 
-## The cause
+We weighed reading all siblings for every rule. A pair's own records have no `instance`, so 100,000 containers are one family, in which some series always begins. Each rule for one namespace would read 28 million points on each node.
 
-A rule goes on without the witnesses, since failing it would lose its pages. A stamped series has none but `up`: its successor's first point and its own marker have different times, so nothing links them, and the marker looks like a failed scrape.
+The first link took any beginning before a marker, and failed three older oracles. Targets that share a job and an instance were linked when one recovered as the other failed. A beginning now counts only if the other half did not have the series already, and a marker only after three points.
 
-## The test
+## Two neighbours
 
-`TestWithoutUpAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer` in `internal/query` is marked as expected to fail. The rule's case has no test.
+- **One half's failed scrape hid a stamped series** for a few seconds, in 20 of the new oracle's 300 seeds, before this change too. The marker was excused only by a point of the other half from the last interval and a quarter, and a stamp can be older than its scrape. It is now enough that the other half has this one's last point.
+- **A series that began in a half's last scrape before an outage,** whose `up` was lost, [appeared in the past when that half returned](w500-a-slow-series-of-the-second-half.md). It is now taken for a point of that scrape before and after the return, so the answer is the one that the `up` would have given. That answer lacks the series, as the speaking half does.
+
+## What is left
+
+A rule gives up if a 32nd of the siblings does not fit into a query's memory, and only for a series whose scrape is not in the sample. A stamped series that is replaced within its first two scrapes is not linked.
+
+## The tests
+
+`pair_unwitnessed_test.go` and `TestWithoutUpAStampedSeriesStandsBesideItsSuccessorNoLongerThanOnOneServer`, in `internal/query`. The oracle with uneven stamps passed 3,000 seeds. Before the fix over a third of its first 300 showed two roles for longer than one server.

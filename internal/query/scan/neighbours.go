@@ -36,13 +36,19 @@ type neighbours struct {
 
 	// These change only between two passes over the series. They have what was fetched for each search.
 	ups      map[shard.WitnessSearch][]pair.Witness
-	siblings map[shard.WitnessSearch]*pair.Siblings
+	siblings map[errand]*pair.Siblings
 
 	mu sync.Mutex
 	// These are what the series that are put off need. near has the partitions to ask for each partition of theirs.
 	putOff   []int
-	searches map[shard.WitnessSearch]bool
+	searches map[errand]bool
 	near     map[model.Partition][]model.Partition
+}
+
+// An errand is a search, and how far it goes.
+type errand struct {
+	shard.WitnessSearch
+	effort shard.Effort
 }
 
 // Here implements shard.Neighbours. It takes a replica that the request has not waited for only if that is as complete.
@@ -64,7 +70,11 @@ func (n *neighbours) Here() []model.Partition {
 func (n *neighbours) NoteUnreadable() { n.unreadable.Store(true) }
 
 // FetchSiblings implements shard.Neighbours.
-func (n *neighbours) FetchSiblings(search shard.WitnessSearch) (*pair.Siblings, error) {
+func (n *neighbours) FetchSiblings(of shard.WitnessSearch, effort shard.Effort) (*pair.Siblings, error) {
+	search := errand{of, effort}
+	if !n.x.Background {
+		search.effort = shard.GiveUp
+	}
 	if siblings, ok := n.siblings[search]; ok {
 		return siblings, nil
 	}
@@ -74,9 +84,9 @@ func (n *neighbours) FetchSiblings(search shard.WitnessSearch) (*pair.Siblings, 
 }
 
 // await needs n.mu.
-func (n *neighbours) await(search shard.WitnessSearch) error {
+func (n *neighbours) await(search errand) error {
 	if n.searches == nil {
-		n.searches = map[shard.WitnessSearch]bool{}
+		n.searches = map[errand]bool{}
 	}
 	n.searches[search] = true
 	return errPutOff
@@ -103,7 +113,7 @@ func (n *neighbours) FetchUp(p model.Partition, search shard.WitnessSearch) (fou
 			return nil, nil
 		}
 	}
-	return nil, n.await(search)
+	return nil, n.await(errand{WitnessSearch: search})
 }
 
 func (n *neighbours) putOffSeries(i int) error {
@@ -121,37 +131,61 @@ func (n *neighbours) fetch(ctx context.Context) (series []int, _ error) {
 	return series, OffCore(ctx, n.fetchSearches)
 }
 
-// fetchSearches makes one request for the targets' ups, and one for the series' siblings.
+// fetchSearches makes one request for the targets' ups, and one for the siblings of each effort.
 func (n *neighbours) fetchSearches(ctx context.Context) error {
 	if n.ups == nil {
-		n.ups, n.siblings = map[shard.WitnessSearch][]pair.Witness{}, map[shard.WitnessSearch]*pair.Siblings{}
+		n.ups, n.siblings = map[shard.WitnessSearch][]pair.Witness{}, map[errand]*pair.Siblings{}
 	}
-	for _, ofUp := range []bool{true, false} {
-		searches := slices.DeleteFunc(slices.Collect(maps.Keys(n.searches)), func(s shard.WitnessSearch) bool { return (s.Metric == pair.UpMetric) != ofUp })
-		if len(searches) == 0 {
-			continue
+	var ofUp []shard.WitnessSearch
+	var ofSiblings [shard.ReadAll + 1][]shard.WitnessSearch
+	for s := range n.searches {
+		if s.Metric == pair.UpMetric {
+			ofUp = append(ofUp, s.WitnessSearch)
+		} else {
+			ofSiblings[s.effort] = append(ofSiblings[s.effort], s.WitnessSearch)
 		}
-		partitions := n.x.tenant.Layout.Partitions()
-		if ofUp && !n.hasNoShard {
-			partitions = n.nearPartitions()
-		}
-		found, err := n.x.fetchWitnesses(ctx, n.task, partitions, searches)
-		if err != nil {
-			return err
-		}
-		for _, s := range searches {
-			switch all := found[family{s.Target, s.Metric}]; {
-			case ofUp:
-				n.ups[s] = all
-			case found == nil:
-				n.siblings[s] = nil
-			default:
-				n.siblings[s] = pair.SiblingsIn(s.Span, all)
-			}
-		}
+	}
+	err := n.fetchUps(ctx, ofUp)
+	for effort := 0; effort < len(ofSiblings) && err == nil; effort++ {
+		err = n.fetchSiblings(ctx, ofSiblings[effort], shard.Effort(effort))
 	}
 	n.near, n.searches = nil, nil
-	return nil
+	return err
+}
+
+func (n *neighbours) fetchUps(ctx context.Context, searches []shard.WitnessSearch) error {
+	if len(searches) == 0 {
+		return nil
+	}
+	partitions := n.x.tenant.Layout.Partitions()
+	if !n.hasNoShard {
+		partitions = n.nearPartitions()
+	}
+	f := n.newWitnessFetch(partitions, searches)
+	err := f.fetch(ctx, n.x.lease, Slice{}, 0)
+	for _, s := range searches {
+		n.ups[s] = f.found[family{s.Target, s.Metric}]
+	}
+	return err
+}
+
+func (n *neighbours) fetchSiblings(ctx context.Context, searches []shard.WitnessSearch, effort shard.Effort) error {
+	if len(searches) == 0 {
+		return nil
+	}
+	f := n.newWitnessFetch(n.x.tenant.Layout.Partitions(), searches)
+	isKnown, err := f.fetchSiblings(ctx, effort)
+	for _, s := range searches {
+		switch all := f.found[family{s.Target, s.Metric}]; {
+		case !isKnown:
+			n.siblings[errand{s, effort}], n.x.unwitnessed.TooMany = nil, true
+		case f.isSample:
+			n.siblings[errand{s, effort}] = pair.SampleIn(s.Span, all)
+		default:
+			n.siblings[errand{s, effort}] = pair.SiblingsIn(s.Span, all)
+		}
+	}
+	return err
 }
 
 func (n *neighbours) nearPartitions() []model.Partition {

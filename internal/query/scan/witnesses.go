@@ -40,27 +40,78 @@ func mostSiblings(families int, minT, maxT int64) int64 {
 	return int64(ofEach*families) + points/(1+(maxT-minT)/interval)
 }
 
-// fetchWitnesses fetches from some partitions what some searches for a task's series ask for. The query does not ask for those
-// series, so it does not fail if they cannot be read, but notes their partitions. It returns nil if they are too many.
-func (x *execution) fetchWitnesses(ctx context.Context, t *Task, partitions []model.Partition, searches []shard.WitnessSearch) (map[family][]pair.Witness, error) {
-	task := witnessTask(t, x.ReplicaLabel, searches)
-	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{task}}
-	families := map[family]bool{}
+// A rule that finds more takes one in sampleOf of them, or reads them all in so many slices.
+const sampleOf, siblingSlices = 256, 32
+
+// A witnessFetch gets from some partitions what some searches for a task's series ask for. The query does not ask for those
+// series, so it does not fail if they cannot be read, but notes their partitions.
+type witnessFetch struct {
+	x          *execution
+	of         *Task
+	task       Task
+	partitions []model.Partition
+	families   map[family]bool
+	isSample   bool
+
+	found  map[family][]pair.Witness
+	isKept map[siblingPattern]bool
+}
+
+type siblingPattern struct {
+	family
+	hash xxh3.Uint128
+}
+
+func (n *neighbours) newWitnessFetch(partitions []model.Partition, searches []shard.WitnessSearch) *witnessFetch {
+	f := &witnessFetch{
+		x: n.x, of: n.task, task: witnessTask(n.task, n.x.ReplicaLabel, searches), partitions: partitions,
+		families: map[family]bool{}, found: map[family][]pair.Witness{}, isKept: map[siblingPattern]bool{},
+	}
 	for _, s := range searches {
-		families[family{s.Target, s.Metric}] = true
+		f.families[family{s.Target, s.Metric}] = true
 	}
-	if searches[0].Metric != pair.UpMetric {
-		q.MaxSeries = mostSiblings(len(families), task.MinT, task.MaxT)
+	return f
+}
+
+// fetch adds a slice of the witnesses to those found.
+func (f *witnessFetch) fetch(ctx context.Context, lease *budget.Lease, slice Slice, maxSeries int64) error {
+	x := f.x
+	q := &Request{Background: x.Background, Retention: x.Retention, SureTime: x.SureTime, Tasks: []Task{f.task}, Slice: slice, MaxSeries: maxSeries}
+	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, lease, f.partitions)
+	// Witnesses are sought further back than the rule reads, where a block may be lost. The time that it does read is enough for its step.
+	if from := pair.Before(f.of.MinT, pair.History); err == nil && len(missing) > 0 && x.Background && f.task.MinT < from {
+		f.task.MinT = from
+		return f.fetch(ctx, lease, slice, maxSeries)
 	}
-	results, missing, err := x.cfg.Fetch(ctx, x.tenant, q, x.lease, partitions)
-	x.unwitnessed.Partitions = append(x.unwitnessed.Partitions, missing...)
-	if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == seriesLimit {
-		x.unwitnessed.TooMany = true
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if x.unwitnessed.Partitions = append(x.unwitnessed.Partitions, missing...); err != nil {
+		return err
 	}
-	return x.decodeWitnesses(ctx, results, families, task.MinT+pair.History)
+	return f.decode(ctx, results)
+}
+
+// fetchSiblings reports false if they are too many.
+func (f *witnessFetch) fetchSiblings(ctx context.Context, effort shard.Effort) (isKnown bool, err error) {
+	err = f.fetch(ctx, f.x.lease, Slice{}, mostSiblings(len(f.families), f.task.MinT, f.task.MaxT))
+	if excess, ok := errors.AsType[*budget.Excess](err); !ok || excess.Limit != seriesLimit {
+		return true, err
+	} else if effort == shard.GiveUp {
+		return false, nil
+	}
+	width, end := uint32(Places/siblingSlices), uint32(Places)
+	if f.isSample = effort == shard.Sample; f.isSample {
+		width, end = Places/sampleOf, Places/sampleOf
+	}
+	for from := uint32(0); from < end; from += width {
+		lease := f.x.cfg.Memory.Lease(f.x.Tenant)
+		err := f.fetch(ctx, lease, Slice{From: from, To: from + width}, 0)
+		lease.Release()
+		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.QueryMemory {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // A teller tells a fetched pair what it needs to know of its target, and reports whether that was anything.
@@ -160,35 +211,29 @@ func (x *execution) eachFetched(
 	})
 }
 
-// decodeWitnesses returns some families among the results of a witnessTask. Of siblings it keeps only those that change
-// from some time on, and one of each pattern.
-func (x *execution) decodeWitnesses(ctx context.Context, halves [][]byte, families map[family]bool, from int64) (map[family][]pair.Witness, error) {
+// decode takes the families that are sought from the results of a witnessTask. Of siblings it keeps one of each pattern, and unless they
+// are a sample only those that change.
+func (f *witnessFetch) decode(ctx context.Context, halves [][]byte) error {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
-	found := map[family][]pair.Witness{}
 	if len(halves) == 0 {
-		return found, nil
-	}
-	type pattern struct {
-		family
-		hash xxh3.Uint128
+		return nil
 	}
 	var scratch []byte
-	isKept := map[pattern]bool{}
-	return found, x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
-		f := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
-		if s.Pair == nil || !families[f] {
+	return f.x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
+		of := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
+		if s.Pair == nil || !f.families[of] {
 			return nil
 		}
 		w := s.Pair.AsWitness(l, math.MinInt64, math.MaxInt64)
 		if !w.IsUp() {
 			scratch = w.AppendPattern(scratch[:0])
-			own := pattern{f, xxh3.Hash128(scratch)}
-			if isKept[own] || !w.ChangesFrom(from) {
+			own := siblingPattern{of, xxh3.Hash128(scratch)}
+			if f.isKept[own] || !(f.isSample || w.ChangesFrom(f.task.MinT+pair.History)) {
 				return nil
 			}
-			isKept[own] = true
+			f.isKept[own] = true
 		}
-		found[f] = append(found[f], w)
-		return x.Grow(int64(bytesPerSighting * len(w.Seen)))
+		f.found[of] = append(f.found[of], w)
+		return f.x.Grow(int64(bytesPerSighting * len(w.Seen)))
 	})
 }

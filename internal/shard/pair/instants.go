@@ -186,7 +186,13 @@ func (p *Pair) excuse(at place, own outcome, newest []place) (overdueAt int64, e
 			interval = ownInterval
 		}
 		// A much slower half must not hide failures for longer than an instant selector sees its own point.
-		if at.t-other.t <= min(interval*5/4, max(ownInterval*5/4, History)) {
+		isFresh := at.t-other.t <= min(interval*5/4, max(ownInterval*5/4, History))
+		// A target may stamp its points long before it is scraped, so that they show neither when that was nor how often.
+		// It is then enough that the other half has this one's last point.
+		if gap := p.lastGap(at, since); p.report == NoReport && gap <= slowestFollowed && at.t-other.t <= gap {
+			isFresh, interval = true, max(interval, gap)
+		}
+		if isFresh {
 			overdueAt, excused = max(overdueAt, other.t+interval*3/2+deliveryTime), true
 		}
 	}

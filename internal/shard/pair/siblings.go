@@ -16,6 +16,9 @@ type Siblings struct {
 	lineages map[junction]*Lineage
 	// glimpses are those that some half has seen in only one scrape.
 	glimpses []Witness
+	// IsSample says that there are more siblings. passing then has, by scrape, the longest-lived one that the scrape has not changed.
+	IsSample bool
+	passing  map[junction]*Lineage
 }
 
 type junction struct {
@@ -40,6 +43,12 @@ func (l *Lineage) whole() *Lineage {
 		l = l.partOf
 	}
 	return l
+}
+
+func (l *Lineage) join(other *Lineage) {
+	if l.whole() != other.whole() {
+		l.whole().partOf = other.whole()
+	}
 }
 
 // ChangesFrom reports whether the witness begins or ends at some time or later. Other siblings are of no use.
@@ -76,21 +85,30 @@ func SiblingsIn(span Span, all []Witness) *Siblings {
 			begins[at], ends[at] = begins[at] || c.Begins, ends[at] || c.Ends
 		}
 	}
+	stamped := stampedJunctions(changing, begins)
 	own := make([]Lineage, len(changing))
 	for i, w := range changing {
 		own[i].ID = i + 1
 		for _, c := range w.changes {
 			at := junction{c.Sender, c.T}
-			if other := s.lineages[at]; other != nil && other.whole() != own[i].whole() {
-				own[i].whole().partOf = other.whole()
-			} else if other == nil && begins[at] && ends[at] {
+			if other := s.lineages[at]; other != nil {
+				own[i].join(other)
+			} else if _, isStamped := stamped[at]; isStamped || (begins[at] && ends[at]) {
 				s.lineages[at] = &own[i]
 			}
 		}
 	}
+	for at, other := range stamped {
+		l := s.lineages[at]
+		if l.join(s.lineages[junction{at.sender, other}]); other < at.t {
+			l.Seen = append(l.Seen, Sighting{Sender: at.sender, T: at.t, Ends: true, Lead: int32(at.t - other)})
+		}
+	}
 	for i, w := range changing {
 		l := own[i].whole()
-		l.Seen = append(l.Seen, w.Seen...)
+		if l.Seen = append(l.Seen, w.Seen...); l != &own[i] {
+			l.Seen, own[i].Seen = append(l.Seen, own[i].Seen...), nil
+		}
 	}
 	for i := range own {
 		slices.SortFunc(own[i].Seen, Sighting.compare)
@@ -98,6 +116,24 @@ func SiblingsIn(span Span, all []Witness) *Siblings {
 	}
 	for at, l := range s.lineages {
 		s.lineages[at] = l.whole()
+	}
+	return s
+}
+
+// SampleIn is SiblingsIn for some of the series, which need not change. They may lack the one that a series replaces, but any that
+// the same scrape has seen knows when the halves have reached the target.
+func SampleIn(span Span, some []Witness) *Siblings {
+	s := SiblingsIn(span, some)
+	s.IsSample, s.passing = true, map[junction]*Lineage{}
+	for i, w := range some {
+		l := &Lineage{Witness: w.Between(span.MinT, span.MaxT), ID: len(some) + 1 + i}
+		for _, seen := range l.Seen {
+			at := junction{seen.Sender, seen.T}
+			isChange := slices.ContainsFunc(l.changes, func(c Sighting) bool { return c.Sender == at.sender && c.T == at.t })
+			if other := s.passing[at]; !isChange && (other == nil || len(other.Seen) < len(l.Seen)) {
+				s.passing[at] = l
+			}
+		}
 	}
 	return s
 }
@@ -112,11 +148,15 @@ func (w Witness) isGlimpsed() bool {
 	return false
 }
 
-// LineageOf returns that of a series, or nil if it replaces none and is replaced by none.
+// LineageOf returns that of a series, or nil if it replaces none and is replaced by none. A sample may give another witness of the
+// scrape that has changed the series, and nil only says that it has none.
 func (s *Siblings) LineageOf(p *Pair, span Span) *Lineage {
-	for _, c := range p.changesBetween(span.MinT, span.MaxT) {
-		if l := s.lineages[junction{c.Sender, c.T}]; l != nil {
-			return l
+	changes := p.changesBetween(span.MinT, span.MaxT)
+	for _, witnesses := range []map[junction]*Lineage{s.passing, s.lineages} {
+		for _, c := range changes {
+			if l := witnesses[junction{c.Sender, c.T}]; l != nil {
+				return l
+			}
 		}
 	}
 	return nil

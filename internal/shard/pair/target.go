@@ -41,6 +41,8 @@ type Sighting struct {
 	T      int64
 	// Begins marks the first point of the series in that half, and Ends a stale marker.
 	Begins, Ends bool
+	// Lead, in a Lineage, is how long before a stale marker the target has stamped the points of the marker's scrape, or 0.
+	Lead int32
 }
 
 // Scrapes is what is known of the scrapes of a target. It never changes, so the target's series can share it.
@@ -51,6 +53,8 @@ type Scrapes struct {
 	spoken []place
 	// takeovers has the times of those that follow another half's, after their own half has waited.
 	takeovers []int64
+	// stampedAt has the Lead of each stale marker that has one, as a time.
+	stampedAt map[junction]int64
 }
 
 // SetSender names the half that was added last, in the same way for all series.
@@ -123,7 +127,7 @@ func (p *Pair) changesBetween(minT, maxT int64) (changes []Sighting) {
 			}
 			outcome := p.outcome(at)
 			if outcome == ended || (!continues && p.begins(at)) {
-				changes = append(changes, Sighting{h.sender, at.t, outcome == live, outcome == ended})
+				changes = append(changes, Sighting{Sender: h.sender, T: at.t, Begins: outcome == live, Ends: outcome == ended})
 			}
 			wasLive = outcome == live
 		}
@@ -138,8 +142,8 @@ func (p *Pair) SetScrapes(s Scrapes) { p.target = s }
 func (t *Scrapes) Len() int { return t.scrapes.Count(math.MinInt64) }
 
 // Lacks returns those of a series' live points between two times that are of no known scrape. If the target's UpMetric is
-// among the witnesses, a point before the last that it knows of has been stamped by the target, and is left out. So is one
-// that is too late for the next scrape, since it would be once the half had scraped again.
+// among the witnesses, a point is taken for a scrape only within an interval and a half of one that no other follows as soon. Its
+// UpMetric is then on its way, or lost. Any other has been stamped by the target. So a half's later scrapes change no earlier step.
 func (t *Scrapes) Lacks(p *Pair, minT, maxT int64, hasUp bool) (more []Sighting) {
 	for rank := range p.halves {
 		h := &p.halves[rank]
@@ -148,18 +152,30 @@ func (t *Scrapes) Lacks(p *Pair, minT, maxT int64, hasUp bool) (more []Sighting)
 		if theirs, ok := t.rankOf(h.sender); ok {
 			known, intervals = t.scrapes.halves[theirs].stored.T, t.scrapes.halves[theirs].stored.V
 		}
-		times, from, to := h.stored.T, minT, maxT
-		if last := countUntil(known, maxT) - 1; hasUp && last >= 0 {
-			from, to = max(from, known[last]), min(to, known[last]+int64(intervals[last])*3/2)
+		last := countUntil(known, maxT) - 1
+		if !hasUp || last < 0 {
+			more = p.appendUnknown(more, rank, known, minT, maxT)
+			continue
 		}
-		next := countBefore(known, from)
-		for i, until := countBefore(times, from), countUntil(times, to); i < until; i++ {
-			for next < len(known) && known[next] < times[i] {
-				next++
+		for i := max(0, countBefore(known, minT)-1); i <= last; i++ {
+			if due := known[i] + int64(intervals[i])*3/2; i == last || known[i+1] > due {
+				more = p.appendUnknown(more, rank, known, max(minT, known[i]), min(maxT, due))
 			}
-			if (next == len(known) || known[next] != times[i]) && p.outcome(place{times[i], int32(rank), int32(i)}) == live {
-				more = append(more, Sighting{Sender: h.sender, T: times[i]})
-			}
+		}
+	}
+	return more
+}
+
+// appendUnknown appends a half's live points between two times that are at none of some known times.
+func (p *Pair) appendUnknown(more []Sighting, rank int, known []int64, from, to int64) []Sighting {
+	h, next := &p.halves[rank], countBefore(known, from)
+	for i, until := countBefore(h.stored.T, from), countUntil(h.stored.T, to); i < until; i++ {
+		t := h.stored.T[i]
+		for next < len(known) && known[next] < t {
+			next++
+		}
+		if (next == len(known) || known[next] != t) && p.outcome(place{t, int32(rank), int32(i)}) == live {
+			more = append(more, Sighting{Sender: h.sender, T: t})
 		}
 	}
 	return more
@@ -185,6 +201,9 @@ func ScrapesOf(seen []Sighting) Scrapes {
 		if !s.Ends && !endsAt(scrapes, s.T) {
 			scrapes.AddFloat(s.T, 1)
 		}
+		if s.Lead != 0 {
+			t.noteLead(s)
+		}
 	}
 	if len(seen) == 0 {
 		return t
@@ -207,6 +226,13 @@ func ScrapesOf(seen []Sighting) Scrapes {
 		t.scrapes.halves[at.half].stored.V[at.at] = float64(min(t.scrapeAt(at).interval, History))
 	}
 	return t
+}
+
+func (t *Scrapes) noteLead(marker Sighting) {
+	if t.stampedAt == nil {
+		t.stampedAt = map[junction]int64{}
+	}
+	t.stampedAt[junction{marker.Sender, marker.T}] = marker.T - int64(marker.Lead)
 }
 
 // fillUsualGaps gives each of a half's scrapes its usualGap as its value.
@@ -331,10 +357,15 @@ func (t *Scrapes) settlesAt(s scrape) int64 {
 // trueEnd returns when a stale marker ends the series, if it came with a successful scrape.
 func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 	s, ok := p.scrapeOf(marker)
+	if sender := p.halves[marker.half].sender; !ok && p.target.stampedAt != nil {
+		if stamp, isStamped := p.target.stampedAt[junction{sender, marker.t}]; isStamped {
+			s, ok = p.target.find(sender, stamp)
+		}
+	}
 	if !ok {
 		return marker.t, false
 	}
-	return max(p.target.settlesAt(s), heldUntil(p.holds, marker.t)), true
+	return max(marker.t, p.target.settlesAt(s), heldUntil(p.holds, marker.t)), true
 }
 
 // carrierOf is scrapeOf, but takes a point that its target has stamped to have come with its half's next scrape.
