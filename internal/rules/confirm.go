@@ -38,6 +38,9 @@ type Confirmation struct {
 	// Span is how long the watermark must be past a gap's first point for that, and Lateness is the tenant's.
 	Span, Lateness int64
 	Dependences    *Dependences
+	// cutOff has the sources whose gaps have not aged since they fell silent, and cutOffThrough is Through for their series.
+	cutOff        []watermark.Trouble
+	cutOffThrough int64
 	// found has the series with young gaps. The rules of one window or one early pass share it.
 	found map[gapQuestion][]query.LaggingSeries
 }
@@ -49,27 +52,44 @@ type gapQuestion struct {
 
 // NewConfirmation returns the times of a tenant's Confirmation, given its confirm_seconds.
 //
-// A gap does not age while Tidemark is out of its sender's reach, for as long as the outlook awaits that failure.
+// A gap does not age while Tidemark is out of its sender's reach, for as long as the outlook awaits that failure. If the
+// failure is that of one source, it stops the gaps of all others too, but only for a horizon.
 func NewConfirmation(o *watermark.Outlook, after, lateness time.Duration) Confirmation {
 	now := o.Limit
 	for _, failure := range o.OutOfReach() {
 		now = min(now, max(failure.From-1, o.Unseen))
 	}
 	span := max(after-lateness, 0).Milliseconds()
-	return Confirmation{Through: now - span, Span: span, Lateness: lateness.Milliseconds()}
+	c := Confirmation{Through: now - span, Span: span, Lateness: lateness.Milliseconds(), cutOffThrough: now - span}
+	for _, t := range o.CutOff() {
+		if t.From <= now {
+			c.cutOff, c.cutOffThrough = append(c.cutOff, t), min(c.cutOffThrough, t.From-1-span)
+		}
+	}
+	return c
+}
+
+// throughFor is Through for the series of a source that is cut off, or for any other.
+func (c Confirmation) throughFor(isCutOff bool) int64 {
+	if isCutOff && len(c.cutOff) > 0 {
+		return c.cutOffThrough
+	}
+	return c.Through
 }
 
 // Unconfirmed is why a rule waits whose alert would change because of a gap that is still young.
 type Unconfirmed struct {
-	// Due is when the gap's first point was due. The wait is over once Confirmation.Through gets there, or the points come.
+	// Due is when the gap's first point was due, or a later time if the gap does not age. The rule is to look again once
+	// Confirmation.Through gets there. The wait is also over if the points come.
 	Due    int64
+	missed int64
 	rule   string
 	series model.Labels
 }
 
 func (u *Unconfirmed) Error() string {
 	return fmt.Sprintf("an alert of rule %.200s would start or end for lack of points that may only be late, such as that of %.300s at %s",
-		u.rule, u.series.String(), time.UnixMilli(u.Due).UTC().Format(time.RFC3339))
+		u.rule, u.series.String(), time.UnixMilli(u.missed).UTC().Format(time.RFC3339))
 }
 
 // An alertChange is an alert that starts or ends in a window. Its effect is present or absent.
@@ -141,7 +161,7 @@ func (c *Confirmation) confirmer(store Store, group uint64, r *Rule, last int64)
 }
 
 // mayWait reports whether a gap that a window can read may still be young.
-func (c Confirmation) mayWait(window int64) bool { return c.Span > 0 && window > c.Through }
+func (c Confirmation) mayWait(window int64) bool { return c.Span > 0 && window > c.throughFor(true) }
 
 // hasAsked reports whether the store has been asked for gaps. Points may have filled one since the rule's result was read.
 func (c *confirmer) hasAsked() bool { return len(c.gaps) > 0 }
@@ -174,7 +194,7 @@ func later(a, b *Unconfirmed) *Unconfirmed {
 // lacking returns the youngest gap that can have a dependence's effect on an alert.
 func (c *confirmer) lacking(ctx context.Context, window int64, alert model.Labels, d dependence) (wait *Unconfirmed, _ error) {
 	end := window - d.offset.Milliseconds()
-	if d.recorded || d.throughAlerts || end <= c.Through {
+	if d.recorded || d.throughAlerts || end <= c.throughFor(true) {
 		return nil, nil
 	}
 	series, err := c.withGaps(ctx, d, alert)
@@ -196,7 +216,7 @@ func (c *confirmer) lacking(ctx context.Context, window int64, alert model.Label
 				g.Due = min(g.Due, g.After+d.shown.Milliseconds())
 			}
 			shows := max(g.Due, g.After+d.tolerated.Milliseconds())
-			if g.Due > c.Through && shows <= min(end, g.Until) && g.Until >= end-d.length.Milliseconds() {
+			if g.Due > c.throughFor(s.Awaited) && shows <= min(end, g.Until) && g.Until >= end-d.length.Milliseconds() {
 				wait = later(wait, c.waitFor(s, g))
 			}
 		}
@@ -244,7 +264,11 @@ func (c *confirmer) allSilent(ctx context.Context, window int64, alert model.Lab
 }
 
 func (c *confirmer) waitFor(s query.LaggingSeries, g watermark.Gap) *Unconfirmed {
-	return &Unconfirmed{Due: g.Due, rule: c.rule.Name, series: s.Labels}
+	wait := &Unconfirmed{Due: g.Due, missed: g.Due, rule: c.rule.Name, series: s.Labels}
+	if s.Awaited {
+		wait.Due += c.Through - c.cutOffThrough
+	}
+	return wait
 }
 
 // withGaps returns the series with young gaps that a selector reads for an alert.
@@ -253,8 +277,7 @@ func (c *confirmer) withGaps(ctx context.Context, d dependence, alert model.Labe
 	if c.gaps[key] == nil {
 		question := gapQuestion{key.selector, c.last, key.history}
 		if _, known := c.found[question]; !known {
-			ask := watermark.AskForOverdue(watermark.Span{From: c.Through + 1, To: c.last}, key.history)
-			_, found, err := c.ask(ctx, "count("+key.selector+")", c.last, ask)
+			found, err := c.findGaps(ctx, key)
 			if err != nil {
 				return nil, err
 			}
@@ -267,6 +290,24 @@ func (c *confirmer) withGaps(ctx context.Context, d dependence, alert model.Labe
 		}
 	}
 	return c.gaps[key][d.kept.project(alert)], nil
+}
+
+// findGaps asks apart for the series of sources that are cut off, and returns those as awaited.
+func (c *confirmer) findGaps(ctx context.Context, key gapLookup) ([]query.LaggingSeries, error) {
+	text := "count(" + key.selector + ")"
+	since := func(through int64) *watermark.Outlook {
+		return watermark.AskForOverdue(watermark.Span{From: through + 1, To: c.last}, key.history)
+	}
+	_, found, err := c.ask(ctx, text, c.last, since(c.Through))
+	if err != nil || len(c.cutOff) == 0 {
+		return found, err
+	}
+	_, cutOff, err := c.ask(ctx, text, c.last, since(c.cutOffThrough).OnlyOf(c.cutOff))
+	for _, s := range cutOff {
+		s.Awaited = true
+		found = append(found, s)
+	}
+	return found, err
 }
 
 // latestPoint returns the time of the newest point that a selector shows for an alert in a window, or 0.

@@ -153,6 +153,11 @@ func (o *Outlook) OwnFailures() []Span {
 // OutOfReach returns those of OwnFailures in which no retry could help.
 func (o *Outlook) OutOfReach() []Span { return o.spansOf(func(t Trouble) bool { return t.Own }) }
 
+// CutOff returns the troubles of the sources that are still silent, and seem to have lost their way to Tidemark.
+func (o *Outlook) CutOff() []Trouble {
+	return slices.DeleteFunc(slices.Clone(o.Troubles), func(t Trouble) bool { return !t.Own || !t.Strangers || t.Via == 0 })
+}
+
 func (o *Outlook) spansOf(counts func(Trouble) bool) (spans []Span) {
 	for _, t := range o.Troubles {
 		if t.Drops && t.FreshHoles { // Its node is still away, and channels take a while to leave it.

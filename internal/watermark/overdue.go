@@ -25,12 +25,22 @@ func AskForOverdue(due Span, moreHistory int64) *Outlook {
 	return &Outlook{Tenant: due.From - 1 - moreHistory, Overdue: due}
 }
 
+// OnlyOf has an outlook from AskForOverdue pass over the series that none of some troubles could concern.
+func (o *Outlook) OnlyOf(troubles []Trouble) *Outlook {
+	o.Troubles = troubles
+	return o
+}
+
 // AsksForOverdue reports whether the outlook is from AskForOverdue.
 func (o *Outlook) AsksForOverdue() bool { return o != nil && o.Overdue != Span{} }
 
 // GapsOf returns the gaps that the outlook asks for, given a series or the halves of a pair. A pair lacks a point only
 // where all of its running halves do.
 func (o *Outlook) GapsOf(halves ...Evidence) (gaps []Gap) {
+	isConcerned := func(t Trouble) bool { return slices.ContainsFunc(halves, t.mayConcern) }
+	if len(o.Troubles) > 0 && !slices.ContainsFunc(o.Troubles, isConcerned) {
+		return nil
+	}
 	running := 0
 	for _, e := range halves {
 		last := len(e.Times) - 1

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 func onAllPartitions() tenant.Settings {
@@ -82,10 +82,36 @@ func TestTheFirstHostToMissItsTurnPagesNobodyWhenMostTenantsFollow(t *testing.T)
 }
 
 func TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard(t *testing.T) {
-	if knownbug.Open(t, "W150", "false page") {
-		return
-	}
+	t.Parallel()
 	cutInTurn(t, 0)
+}
+
+// The cut lasts for ten minutes. Just before it a host dies whose source is heard, so its gap is as young as those of the cut.
+func TestAHostThatIsCutOffKeepsNoOtherSourcesGapYoung(t *testing.T) {
+	t.Parallel()
+	story := outageStory(3, 0, unwatched, true, likePrometheus, func(w *world) {
+		const lasts = 10 * time.Minute
+		hosts, team := loneHostsOfSixTenants(w), w.teams[0]
+		dying := settleAt(team.newAgent("a2"), w.nodes[1])
+		dying.slow, team.agents = false, append(team.agents, dying)
+		w.Pass(3 * time.Minute)
+		lead := 20*sec + w.UpTo(25*sec)
+		hosts[0].restUntil, dying.deadUntil = w.Now+lead, w.Now+time.Hour
+		for _, a := range hosts {
+			a.failsUnseen = true
+		}
+		w.Pass(lead - ms)
+		for _, a := range hosts {
+			a.restUntil = w.Now + lasts
+			w.After(lasts, a.send)
+		}
+		w.Pass(4 * time.Minute)
+		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dying.host}})) == 0, "no page: the host is down")
+		w.Pass(lasts - 4*time.Minute + inTime)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+	// Without confirmation the first host would page, since its record is still that of a death.
+	sim.RunFewer(t, 3, nil, func(t *testing.T, seeded *sim.World) { play(t, seeded, story) })
 }
 
 // A narrow tenant is on three nodes, so no node need know all of three.
