@@ -186,8 +186,8 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Can a small panel take one round trip?](one-round-trip.md) | current |
 | 2027-01-10 | [A series has one writer](one-writer.md) | current |
 | 2027-01-10 | [A recovery is a state with an end](open-recoveries.md) | current |
-| 2027-01-10 | [How does an overload end by itself, and a slow machine slow nobody else?](overloads-that-end.md) | current |
-| 2027-01-10 | [How does the loss of one node cost its bystanders nothing?](reading-ahead.md) | current |
+| 2027-01-10 | [How does an overload end by itself, and a slow machine slow nobody else?](overloads-that-end.md) | partly replaced |
+| 2027-01-10 | [How does the loss of one node cost its bystanders nothing?](reading-ahead.md) | partly replaced |
 | 2027-01-10 | [Which kinds of query still lose to the peer?](reads-by-kind.md) | current |
 | 2027-01-10 | [A standby cluster that can take over](regions.md) | current |
 | 2027-01-10 | [Connections that wait](resting-connections.md) | current |
@@ -207,6 +207,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A lane for plain writes](the-lane.md) | current |
 | 2027-01-10 | [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md) | undone |
 | 2027-01-10 | [Version 8 leaves the bucket's protocol](version-8-leaves-the-bucket.md) | current |
+| 2027-01-10 | [How does the work for held tenants give way on a full node?](waiting-gives-way.md) | current |
 | 2027-01-10 | [What each tenant costs](what-a-tenant-costs.md) | current |
 | 2027-01-10 | [What may waiting cost the ruler, and who is told?](what-waiting-costs-the-ruler.md) | current |
 

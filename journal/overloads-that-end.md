@@ -1,6 +1,6 @@
 # How does an overload end by itself, and a slow machine slow nobody else?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but the fixed share of early passes [has been replaced](waiting-gives-way.md).
 
 Area: Tenants, strangers and overload
 

@@ -1,6 +1,6 @@
 # How does the loss of one node cost its bystanders nothing?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but the budget of dashboards' checks [has been replaced](waiting-gives-way.md).
 
 Area: Late data
 

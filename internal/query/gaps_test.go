@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -15,11 +16,11 @@ import (
 )
 
 // askForGaps asks at 600 s for the gaps of the last 90 s, as a rule does.
-func askForGaps(t testing.TB, c *querytest.Cluster, text string) []query.LaggingSeries {
+func askForGaps(t testing.TB, c *querytest.Cluster, text string, onlyOf ...watermark.Trouble) []query.LaggingSeries {
 	expr, err := query.Prepare(text)
 	require.NoError(t, err)
 	o, at := asRule, time.UnixMilli(afterEpoch(600))
-	o.Outlook = watermark.AskForOverdue(watermark.Span{From: afterEpoch(510), To: afterEpoch(600)}, 0)
+	o.Outlook = watermark.AskForOverdue(watermark.Span{From: afterEpoch(510), To: afterEpoch(600)}, 0).OnlyOf(onlyOf)
 	a, err := c.Nodes[0].EvaluateRange(t.Context(), "t", expr, at, at, time.Millisecond, o)
 	require.NoError(t, err)
 	require.True(t, a.Complete)
@@ -40,6 +41,18 @@ func TestTheNodesListTheSeriesThatHaveMissedAPoint(t *testing.T) {
 		hosts = append(hosts, string(s.Labels.Get("host")))
 	}
 	require.ElementsMatch(t, []string{"silent", "both halves"}, hosts)
+}
+
+func TestTheNodesListTheGapsOfOneSource(t *testing.T) {
+	c := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 8})
+	c.AddTenant("t", func(*tenant.Settings) {})
+	cut, heard := model.SourceID("cut"), model.SourceID("heard")
+	c.WriteFrom(shard.Origin{Via: cut}, "t", scraped("n", "cut off", "", 0, 550))
+	c.WriteFrom(shard.Origin{Via: heard}, "t", scraped("n", "dead", "", 0, 550))
+	silence := watermark.Trouble{Span: watermark.Span{From: afterEpoch(590), To: afterEpoch(620)}, Via: cut, Strangers: true, Own: true}
+	found := askForGaps(t, c, "count(n)", silence)
+	require.Len(t, found, 1)
+	require.Equal(t, "cut off", string(found[0].Labels.Get("host")))
 }
 
 // BenchmarkGaps compares a rule's own query with the one for its gaps.

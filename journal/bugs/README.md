@@ -354,7 +354,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
 - [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
 - [W14: a new series of a known host was not awaited in that host's aggregate](w14-new-series-of-a-known-host.md)
-- [W150: the first host to miss its turn can page when most tenants are cut off **(open)**](w150-the-first-host-to-miss-its-turn.md)
+- [W150: the first host to miss its turn can page when most tenants are cut off](w150-the-first-host-to-miss-its-turn.md)
 - [W1000: gRPC requests behind a failed write were never seen](w1000-grpc-requests-behind-a-failed-write.md)
 - [Y10: an import ended the wait for a sender whose node was lost](y10-import-ended-a-wait.md)
 

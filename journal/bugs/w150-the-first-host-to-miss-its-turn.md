@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Senders that fail unseen
-
-**This bug is open.**
-
-## Known issue
-
-If most tenants are cut off for over three minutes and no probe shows it, a host that is a source by itself can page, while another source of its tenant is heard. The rule's window must be too short to outlast the time in which most tenants miss a write.
-
 ## How it showed
 
 `TestTheOneHostAtANodeIsAwaitedWhenMostTenantsStopWithIt` fails with seed 12, which CI does not play: the watermark passes the first point that is cut off by 0.24 s. We had taken that for a tick that came late.
@@ -23,11 +13,17 @@ Up to then the record is that of one host's death. So that test asks more of the
 
 What must hold is that nobody is paged. With one host 10 to 45 s ahead of the rest, it paged in 10 of 12 seeds. Its gap was confirmed after 105 s, although by then its source was awaited.
 
-## What is fixed
+## The first fix
 
 Such a doubt now counts as Tidemark's being out of reach, so gaps do not age in it. That is for as long as it lasts if none of the tenant's senders is heard: `TestTheFirstHostToMissItsTurnPagesNobodyWhenMostTenantsFollow`.
 
-## What is left
+## The rest
 
-While another source is heard, gaps stand still for only a retry horizon. The age is the tenant's, and longer would withhold the pages of that source's dead hosts for two hours. Confirmation must go by each series' source to mend that.
-`TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard` is marked.
+While another source was heard, gaps stood still for only a retry horizon. The age was the tenant's, and longer would have withheld the pages of that source's dead hosts for two hours.
+
+Confirmation now asks a second time, for the gaps of the silent source's series alone, and those keep the age that they had when its wait began. The nodes know each series' source, so the question needs no new field: it carries the source's trouble. Only a tenant that is partly heard, and has such a wait, asks twice.
+A mark on each gap would have spared that query, for a change of the format.
+
+`TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard` has lost its mark, and passed with 12 new seeds. `TestAHostThatIsCutOffKeepsNoOtherSourcesGapYoung` is the other side. It fails if all the tenant's gaps stay young.
+
+With a `confirm_seconds` of 0 that host still pages, before anything tells its cut from a death. So does one that is cut off more than `confirm_seconds` before the others.

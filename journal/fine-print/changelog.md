@@ -59,7 +59,7 @@ Every change of 0.1.0 and 0.2.0, the bug fixes of 0.3.0, and the longer lists of
 - A standby no longer misses deletions after the cluster that it follows has gone back (W1201), and what a rule recorded from a promotion's gap stays marked when the rule is edited or deleted (W1200).
 - Alerts wait for the retries of gRPC requests that a busy node had not yet read when their connection was reset (W1000).
 - Instant queries and rules now see a slow series that only one server of an HA pair sends with a target's labels, and a refreshed panel of it agrees with a new one (W500).
-- A tenant's only host no longer pages for being the first to miss a write when most tenants are cut off (W150).
+- A host that is a source by itself no longer pages for being the first to miss a write when most tenants are cut off (W150).
 - Sums no longer count a series twice as a Datadog Agent's `expected_tags_duration` begins or ends (V301, V953), or as a label changes in a pair's large or stamped metric (T730). Where that cannot be ruled out, the answer has the warning `overlap:`.
 - A Telegram message that is too long is cut, where it was replaced by an apology that named no alert. `tidemark pager` says when any service's message was cut.
 - An alert that arrives while its receiver hangs still pages if it is then muted (T1492).
