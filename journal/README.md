@@ -1,7 +1,7 @@
 # The journal
 
 Why Tidemark is as it is. Each key decision has a page: the problem and how we knew of it, the options with their numbers, why one won, and what went wrong.
-This page is a guide by question. [The index](index.md) lists every page.
+This page is a guide by question, and says what won at the time. [The index](index.md) lists every page with its date, and says whether it is current, replaced or undone.
 
 ## Where to start
 
@@ -13,7 +13,7 @@ These five take half an hour, and the rest build on them.
 4. [Decimal chunks against XOR](chunks.md): a short page, and typical of how we chose. Build both, measure, remove the loser.
 5. [The log's simulation](simulation.md): the bugs that were left after every ordinary test had passed.
 
-For what went wrong, read about [an optimisation that vanished at full size](cores.md#reading-requests-together-and-why-it-came-out),
+For what went wrong, begin with [the approaches that failed more than once](what-failed-more-than-once.md). Then read about [an optimisation that vanished at full size](cores.md#reading-requests-together-and-why-it-came-out),
 [the lock that stopped the log](limits.md#the-lock-that-stopped-the-log), [nine ways to page falsely](alert-simulation.md#bugs-found),
 [the fault tests that were changed after they failed](changed-fault-tests.md), and [the bug fixes](the-bug-fixes.md) that followed a search for broken promises.
 
@@ -58,6 +58,23 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Which known limits of pages are faults?](what-is-left-of-pages.md) | Four were, and are mended | |
 | [What was left of waiting by sources?](finishing-the-wait-by-sources.md) | Version 8's signs for five minutes after finalizing; awaiting senders that have no load balancer | Following sources before finalizing |
 | [How does a team hear of the pages that are withheld?](notices-for-withheld-alerts.md) | One notice for each set of the rules' labels | One for each group, or for each source |
+| [When is a silence believed?](waiting-by-sources.md) | When its source gets through. A whole source's silence is awaited and reported | Trusting silence unless there is a sign of trouble (8159ec6b) |
+| [What did that make of the cost of losses?](recording-losses.md) | Skipping the losses since the newest outage, until no losses were kept | A walk for each class of tenants |
+| [What if sites share a load balancer?](finding-sites.md) | An origin of three machines is followed as well as its common source | Taking it out of that source (c4324a21) |
+| [One host, or a site of many?](one-host-or-many.md) | What metrics state, and then names | Names alone, mended five times |
+| [What if a gateway falls behind?](queues-in-front.md) | Each intake infers the queue | Rough time while a node is slow |
+| [What can still not be told apart?](the-assumptions-that-are-left.md) | Ten assumptions, each with its two histories | |
+| [What if a sender fails unseen?](confirmation.md) | A gap is confirmed before it changes an alert | Keeping the alert as it is, while its rule goes on |
+| [And what is recorded meanwhile?](short-records.md) | Each change of an alert audits the records | Remembering the gaps in memory (9ed40367) |
+| [Should following every sender go?](following-senders-cheaply.md) | No: read fewer labels | [A sweep for overdue series](the-sweep-for-gaps.md) (375ddd35) |
+| [How does a lost node cost its bystanders nothing?](reading-ahead.md) | Read each window on time, and keep the result unless a write comes late | An early pass for every rule |
+| [Can the date alone expire a point?](running-time.md) | No: count the time that the cluster has run | A proven time, and a probation |
+| [Who confirms a leap of the date?](each-source-confirms-a-leap.md) | Each source, for itself | The first sender that catches up |
+| [What if a recording rule cannot finish?](owed-windows.md) | It owes the window, in a lane of its own | Committing a gap, of which [some are still stored](the-gaps-of-version-8.md) |
+| [What is paged after a recovery?](one-report-after-a-recovery.md) | Hold the pages, and report them | Withholding the alerts; noting what has paged |
+| [For how long is a late page shown?](a-committed-turn.md) | For its length or its destination's turn, which is asked in the background | Asking while sending |
+| [What if a resolution arrives late?](mending-a-late-resolution.md) | Repeat the pages with its labels | One sender for each tenant |
+| [Which silences mute a late alert?](muting-by-the-time-of-the-data.md) | Those of its data's time | Those in force as it arrives |
 
 ## Never lose a point
 
@@ -76,6 +93,16 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What may a restore replace?](restores-and-edits.md) | What has not changed since a baseline | A flag; the later time of saving |
 | [What may be deleted after a recovery?](open-recoveries.md) | Nothing, until the operator has ended it | Ordering deletions against the lists that are set aside (9bd76629) |
 | [What do rules record after a recovery?](rules-owe-the-lost-time.md) | They owe the lost time | Having the restore mend their records (27a33830, 9bd76629) |
+| [What if a point gets a second value?](second-values.md) | Read back what may overlap, and answer 400 | A silent 2xx; reading every batch back |
+| [And if the first is in an earlier period?](comparing-before-the-log.md) | Compare before the log | Logging each refusal |
+| [What if two senders write one series?](one-writer.md) | Refuse the second | [Splitting the series](senders-that-take-turns.md) (0807bb1d) |
+| [How do deltas add up, and retries not?](tallies-of-deltas.md) | Store the set of deltas as the point | A sum that the leader remembers |
+| [Who commits a list of blocks?](one-head-in-the-bucket.md) | The bucket, by a conditional write, [also for old partitions](version-8-leaves-the-bucket.md) | The log, with a copy saved afterwards |
+| [When is an object lost?](what-a-bucket-says.md) | Only on S3's own word | Any 404 |
+| [Do senders' tokens outlast a restore?](restored-tokens.md) | They may write, and their other scopes wait | Restoring them whole; suspending them all |
+| [Does a restored series count as active?](history-is-not-active.md) | No: history has its own share of memory | Forgetting it after each batch |
+| [When is an import whole?](an-import-that-is-whole.md) | Pass over a point only if a block has it, and mark a stream's end | Reading the log from the end of the newest block |
+| [What if a region is lost?](regions.md) | A standby pulls from taps on the replicas | Applying the first cluster's log; writing twice |
 
 ## Never answer short, and answer fast
 
@@ -100,6 +127,14 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to delete from files that never change?](deleting.md) | A tombstone that ends the period | Sequence numbers on points; a new number or layout for a later tenant |
 | [How to list labels among a million dead series?](label-listings.md) | A row for each label, and one live series as proof | Skipping through postings; a cache of each block's names |
 | [How many indexes?](series-index.md) | One for each tenant and node | One for each partition (9c16ed8) |
+| [What does a held tenant's panel cost?](panels-of-a-held-tenant.md) | Each replica checks it by its own outlook | Running it twice (3650af9d) |
+| [How fast can a rate be?](vector-kernels.md) | Four passes without branches, with the same bits on every processor | Joining short chunks in merges (20059215) |
+| [And a native histogram's?](histograms-in-columns.md) | A column of floats for each bucket | Prometheus's function at each step |
+| [Must a rule search the index each time?](kept-selections.md) | No: keep the selection, and check it before each use | Keeping points too |
+| [What is left to the coordinator?](the-coordinator.md) | More plans, narrowed joins, and merging on all cores | A compressor of our own (2e8a5e64) |
+| [How is a large panel refreshed through any node?](standing-panels.md) | Replicas keep their steps | A home coordinator for each panel |
+| [Which queries still lose?](reads-by-kind.md) | Sorted label values, and kept searches of files | Intersecting by bookmarks |
+| [What does a rule cost on one partition?](a-rule-on-its-own-node.md) | A local scan, and later hedges | Leaving out the probe |
 
 ## Sharing a cluster
 
@@ -120,6 +155,16 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
 | [How does each team get its own pager?](pager.md) | Facts in a partition's log, a pure plan at its leader, and templates in a sandbox | An Alertmanager for each tenant; an outbox; metering; whole integrations in the sandbox |
 | [And a tenant's rules, all together?](rule-limits.md) | Measure what each parsed rule holds, and add it up in the catalog | Counting rules or text; always storing `ALERTS` |
+| [How many partitions does a tenant get?](narrow-tenants.md) | One, and more as it grows | Eight; bundles of partitions |
+| [What do 30,000 tenants cost?](thirty-thousand-tenants.md) | Look only at those that are due | Huge pages for the heap |
+| [How does a heartbeat stay small?](bounded-heartbeats.md) | One fact for each common cause | [Stages](heartbeats-in-stages.md) (9bd76629) |
+| [How does an overload end?](overloads-that-end.md) | A bound on each loop, [in the ruler too](what-waiting-costs-the-ruler.md) | Cheaper steps alone |
+| [What does a flood get?](spare-capacity.md) | What is to spare. Dashboards keep a rate of starts | A window without memory |
+| [How does a team contain a burst?](containing-a-burst.md) | Drop rules, a cap for each metric, and [budgets by label](series-budgets.md) | Counters in each shard |
+| [How does it change its own settings?](self-service.md) | Its limits are kept apart, and the stricter is in force | One value that it may only lower |
+| [How does it find what costs it?](query-insight-and-cost.md) | Two rings of recent queries on each node | A table for each tenant |
+| [And the operator, what each tenant costs?](what-a-tenant-costs.md) | Hourly usage in the tenant's first partition | Series in a tenant of the cluster's own |
+| [Must every node hold all rules?](rules-on-the-shelf.md) | On its disk, compressed | Text in each tenant's partition |
 
 ## Running a cluster
 
@@ -133,6 +178,12 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How do the nodes get even, and stay so?](even-nodes.md) | A large tenant is sized by its limit, and partitions and leaders are weighed from the first poll | Always 8 partitions; resharding by series alone |
 | [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |
 | [How to ask several replicas?](asking-replicas.md) | One rule for when to stop | Six hand-written loops (before 35fb4f8) |
+| [Which nodes share partitions?](replica-sets.md) | A few sets, which form by affinity | Spreading over all nodes |
+| [What does a node's death and return cost?](death-and-return.md) | Elect once its process has ended, and pace its return | A shorter timeout |
+| [And a dark zone?](a-zone-at-full-load.md) | A leader keeps a group that has no majority without it | Handing over to the only peer |
+| [How do old releases' data stay, and their bugs go?](full-stop.md) | Readers for good, and writers for two versions, [which move on](opening-version-10.md) | A gate for each fix |
+| [For how long can a revoked token work?](token-lease.md) | For a lease of two minutes, from the catalog or any partition | Asking the catalog at each request |
+| [How does the chart get larger disks?](a-chart-that-has-run.md) | It refuses, and prints two commands | A hook |
 
 ## Meeting users where they are
 
@@ -154,10 +205,20 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How does the UI keep from showing what is not so?](the-ui-shows-what-is-true.md) | Strict durations, saves that remember their tries, and the whole view in the address | |
 | [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |
 | [Where do dashboards live?](dashboards.md) | In the tenant's first partition, converted at import | The catalog; the bucket; the foreign format |
+| [How do existing agents get in?](agents.md) | gRPC, Datadog's routes, and Prometheus's names for OTLP | A label with the name as it was sent |
+| [Where do a Datadog host's tags go?](host-tags-are-a-join.md) | They are joined as series are read, and a renamed series [is ended by what is stored](ending-by-what-is-stored.md) | Adding them at the intake |
+| [What of rules that move from Prometheus?](moved-rule-groups.md) | A group declares its external labels | Two ways of guessing them |
+| [When does a pair's series begin and end?](one-half-speaks-for-a-target.md) | One half speaks for the target, and [siblings are found by their times](siblings-by-their-times.md) | Each series by itself |
+| [How is a pair made cheap to read?](cheap-pairs.md) | One verdict for many steps | A choice at every step |
+| [Why did ordinary pages not arrive?](pages-that-did-not-arrive.md) | Defences that are tried with ordinary cases | Defences drawn round a hostile one |
+| [How does a team get its first page?](a-first-page.md) | The time of a host's last sample, against a mark | `up == 0` |
+| [And keep everything as code?](everything-as-code.md) | A folder is the unit | A list of files |
+| [How does it learn what would have paged?](replay-and-history.md) | A replay in the client, with the ruler's code | A job in the ruler |
+| [How do people sign in?](sign-in-and-several-tenants.md) | The ID token is the bearer | A session cookie; a token of our own |
 
 ## Where the time went
 
-These follow a measurement, and each led to several smaller decisions. They are in the order in which they began.
+These follow a measurement, and each led to several smaller decisions.
 
 - [The baseline](baseline.md): the first whole cluster (8d60165), which all later figures are measured against.
 - [Fewer cores](cores.md): a longer beat and reading ahead, and reading requests together, which came out again (cc260e8).
@@ -169,6 +230,10 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A lane for plain writes](the-lane.md): a second front door, and one intake that pauses without a stack. [Connections that wait](resting-connections.md) keep no goroutine.
 - [The cost of a request](the-cost-of-a-request.md) at full size is misses of the cache. [A server of our own for gRPC](a-server-for-grpc.md).
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
+- [Sweeps](sweeps.md) of small writes, [cheaper decoding](cheaper-decoding.md), [cheaper rounds of the log](cheap-rounds.md), and [snapshots that hold up nobody](snapshots-without-a-stall.md).
+- All of Harborlight on 24 machines: [the first run](where-the-time-goes.md), [the second](where-the-time-goes-again.md), [with real traffic](harborlight-with-real-traffic.md), [with narrow tenants](harborlight-with-narrow-tenants.md), and [twice the load](twice-harborlight.md).
+- What each release cost: [the figures of 0.3](figures-of-0.3.md), [the fixes of version 11](what-the-fixes-of-version-11-cost.md), and [narrow tenants and rows](the-cost-after-narrow-tenants.md).
+- [An attempt whose code was lost](an-attempt-that-was-lost.md), and what its notes taught.
 
 ## Running it
 
@@ -193,6 +258,8 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Earlier benchmarks](earlier-benchmarks.md): the baseline, the rivals, five kinds of fault, floods and overload, each on the commit of its day.
 - [Failed runs that had no cause](failures-without-a-cause.md): three that were traced, and those that were not.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.
+- [Rules against Prometheus's rule manager](rules-against-prometheus.md), and [the faster write path against a model](checking-the-faster-writes.md).
+- [A shorter CI](shorter-ci.md), and then [one pool for it](one-pool-for-ci.md).
 
 ## Bugs
 
@@ -215,8 +282,10 @@ The [known issues](../docs/known-issues.md) are those that are still open, in wh
 - [The promise check at version 9](promise-check-at-version-9.md): real senders through ordinary outages, and half of the stories.
 - [The promise check with real senders](promise-check-with-real-senders.md): those outages as stories that are kept, the other half, and the new admission controller.
 - [The promise check with sweeps](promise-check-with-sweeps.md): the same outages after the work on speed, a crowd of small writes, and a team's own controls.
+- [The promise check of 0.4](promise-check-of-0.4.md), with what [the first](the-first-fixes-of-0.4.md), [second](the-second-fixes-of-0.4.md), [third](the-third-fixes-of-0.4.md) and [fourth](the-fourth-fixes-of-0.4.md) batches of fixes broke, and [the leads that were left](leads-of-0.4.md).
 - [The promise check at version 11](promise-check-at-version-11.md): 1,300 tenants held at once, a leap of the date, a slow machine, and gaps that no node can see.
 - [The promise check of 0.5](promise-check-of-0.5.md): nearly every story with narrow tenants, real senders, a standby, and why seed 93008 failed.
+- The promise checks of [the lane](promise-check-of-the-lane.md), and of [narrow tenants](promise-check-of-narrow-tenants.md).
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.
