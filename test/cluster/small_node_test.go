@@ -57,13 +57,12 @@ func TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory(t *testing.
 				send = func() answer { return call("POST", n.URL+"/api/v2/write", string(lines)) }
 			}
 			a := send()
-			if a.status != http.StatusRequestEntityTooLarge {
+			for end := time.Now().Add(waitLimit); a.status != http.StatusRequestEntityTooLarge; a = send() {
 				// A starved machine may time the write out before memory is short.
+				require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
 				require.NotContains(t, a.body, "memory:")
-				eventually(t, func(t *assert.CollectT) {
-					a = send()
-					require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
-				})
+				require.True(t, time.Now().Before(end), "no try got 413: %s", a.body)
+				time.Sleep(100 * time.Millisecond)
 			}
 			require.Contains(t, a.body, "--memory")
 			require.Empty(t, a.header.Get("Retry-After"))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -84,6 +85,7 @@ func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testin
 }
 
 // playTwice plays two worlds of one seed side by side, since the longest story is what a run of all tests waits for.
+// That saves nothing for a story in a bubble under the race detector, which keeps the program to one core.
 func playTwice(t *testing.T, w, again *World, play func(*testing.T, *World)) {
 	var both sync.WaitGroup
 	both.Go(func() { play(t, w) })
@@ -92,6 +94,8 @@ func playTwice(t *testing.T, w, again *World, play func(*testing.T, *World)) {
 	if w.err == nil && (again.digest != w.digest || !maps.Equal(again.Reached, w.Reached)) {
 		w.err = fmt.Errorf("replay: the trace is %x at first, and then %x", w.digest, again.digest)
 	}
+	// A check that fails after the last traced event leaves the digests equal.
+	w.err = cmp.Or(w.err, again.err)
 }
 
 func (a *tally) next() (i uint64, ok bool) {

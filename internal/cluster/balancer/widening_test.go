@@ -53,9 +53,13 @@ func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
 	require.Zero(t, g.after(time.Hour, 300_000))
 	require.Equal(t, 4, g.after(time.Hour, 300_000))
 
+	g = newGrower(t, 3, 1)
+	require.Zero(t, g.after(47*time.Minute, g.tenant.Settings.MaxSeries))
+	require.Equal(t, 16, g.after(time.Minute, g.tenant.Settings.MaxSeries), "at the default limit it waits 48 minutes")
+
 	g = newGrower(t, 3, 8)
 	require.Zero(t, g.after(2*time.Minute, 80_000_000))
-	require.Positive(t, g.after(time.Minute, 80_000_000), "forty times too large, so it waits three minutes")
+	require.Equal(t, 512, g.after(time.Minute, 80_000_000), "forty times too large, so it waits three minutes, and gets all partitions")
 }
 
 func TestATenantIsNotReshardedWhileItsPartitionsAreASmallPartOfANode(t *testing.T) {
@@ -70,6 +74,10 @@ func TestANarrowTenantThatPassesTheDefaultLimitDoesNotWait(t *testing.T) {
 	g := newGrower(t, 3, 1)
 	g.others = 10_000_000
 	require.Equal(t, 4, g.after(time.Second, 2_200_000))
+
+	require.Positive(t, newGrower(t, 3, 7).after(time.Second, 7*2_200_000))
+	require.Zero(t, newGrower(t, 3, 7).after(time.Second, 7*2_000_000))
+	require.Zero(t, newGrower(t, 3, 8).after(time.Second, 8*2_200_000), "it is not narrow")
 }
 
 func TestANarrowTenantDoesNotWaitOnFullNodesWhileOthersHaveRoom(t *testing.T) {
