@@ -13,3 +13,8 @@ A later outside test read it again. For its new input the test is stricter than 
 Both tests of the old input are since replaced by `TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory`. It wants 413, forbids a first 503 for memory, and has 130,000 lines too.
 
 A second reader finds that the test which wanted 503 was wrong, since it required the retries that held alerts, and that the new one is stricter than the two that it replaces. It is still less strict than 0.3.0's, which wanted 413 at the first try: any first answer without `memory:` passes, even a 204 or a 500, and later tries may get 503 for memory until one gets 413. It should allow only a timeout, and check that at every try.
+
+## What changed after that verdict
+
+A later reader, who went through these pages for verdicts that were still owed, found that the last one had not been acted on. Now every try before the 413 must get 503, and not for memory.
+That is stricter than before, by reading, and still allows a 503 that 0.3.0's test did not. It passed 24 runs of 24, of which 18 shared one core with one or two other copies. It was not seen to fail.

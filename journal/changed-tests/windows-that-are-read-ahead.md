@@ -25,3 +25,7 @@ The second reader made that change, in 7ab5303e. **It is stricter than what it r
 It has a blind spot, as it had before: a short read counts only once all of the team's groups have passed its window, and any group's second read of that expression clears it. A story that ends with one group stuck is not judged.
 
 The commit's verdicts on U511 and U701 follow from their pages, and claim no run.
+
+## Seen to fail
+
+A fourth reader agrees with the third, and ran it. With `Outlook.IsOnTimeSince` made always true, so that a result which was read ahead outlasts a late write, 2 of the first 40 seeds of `TestSimulation` failed with "early window: ... and never again". Without that fault all 40 pass.
