@@ -24,4 +24,4 @@ We changed `widening.go` in 15 ways, one at a time: each constant up and down, a
 | "Under eight partitions" as under two | There was no such rule | Seven do not wait, and eight do |
 | More partitions than the cluster has | They did not check that either | The tenant must get exactly all of them |
 
-With those assertions all 15 fail. The manual's "over 2 million" leaves out the 5%, and now names it.
+With those assertions all 15 fail. The manual's "over 2 million" left out the 5%, and is now 2.1 million.

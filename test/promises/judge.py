@@ -203,7 +203,8 @@ class Judge:
                     ids += " S1" * bool(owed["bad"]) + " D2" * ((tenant, s) in self.deletions) + " S6" * owed["backfill"] + " L1 L2" * (tenant in self.caps)
                     self.check(ids, t in have, r, "a complete answer lacks an acknowledged point", lambda: f"{s} {t}, which got {owed['status']} from {owed['node']} at {owed['t1'] - self.zero:.2f}")
                 elif r["complete"] and not r.get("restored") and (tenant, s) not in self.deletions and self.points[tenant][s][t][0][1].get("live"):
-                    given_up = any(done(w) and w["excused"] and w["t1"] < r["t0"] for _, w, _ in self.points[tenant][s][t])  # So it is not on its way.
+                    given_up = any(done(w) and w["t1"] < r["t0"] and x["t0"] <= w["t1"] and w["t0"] <= x["t1"] < r["t1"]  # So it is not on its way.
+                                   for _, w, _ in self.points[tenant][s][t] for x in self.of["loss"])
                     self.check("B13 Q3", t in have or given_up or t > r["watermark"] * 1000, r, "the watermark is past a point that is on its way", f"{s} {t} {r['watermark']}")
 
     def listing(self, r, selected, words, origins):

@@ -13,7 +13,7 @@ from stories import Run, story
 
 LAST = "last_over_time(pod_x[1h])"
 SETTLED = 60  # Seconds after which no paused node can still hold an earlier try of a request.
-PROTOCOLS, TURN = ("remote", "lines", "otlp"), 160  # A series' third change of writer in five minutes gets 400.
+PROTOCOLS = ("remote", "lines", "otlp")  # Each pod keeps to one, since a series' third change of writer in five minutes gets 400.
 Values = dict[str, float]
 
 
@@ -52,7 +52,7 @@ class Team:
             {"action": "drop", "source_labels": ["pod"], "regex": "junk.*"}]})
         narrow = self.manage("POST", "tokens", {"name": "n", "scopes": ["read"], "selector": '{zone="z0"}'})
         self.narrow = Tenant(c, "team", token=narrow["token"])
-        self.serial, self.began = itertools.count(), now()
+        self.serial = itertools.count()
         self.running = [self.new_pod() for _ in range(240)]
         self.last: Values = {}
         self.ended: Values = {}
@@ -94,8 +94,9 @@ class Team:
             del self.ended[series]
             self.last.pop(series, None)
         t, fresh = ms(), {s: float(rng.randrange(100)) for s in self.running}
-        protocol = PROTOCOLS[int(self.run.seed + (now() - self.began) // TURN) % len(PROTOCOLS)]
-        sure(lambda: self.write([[s, t, v] for s, v in fresh.items()], protocol), 180)
+        for i, protocol in enumerate(PROTOCOLS):
+            points = [[s, t, v] for s, v in fresh.items() if int(labels_of(s)["pod"][1:]) // 3 % len(PROTOCOLS) == i]
+            sure(lambda points=points, protocol=protocol: self.write(points, protocol), 180)
         self.last |= fresh
         return t
 
