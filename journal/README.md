@@ -64,6 +64,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [One host, or a site of many?](one-host-or-many.md) | What metrics state, and then names | Names alone, mended five times |
 | [What if a gateway falls behind?](queues-in-front.md) | Each intake infers the queue | Rough time while a node is slow |
 | [What can still not be told apart?](the-assumptions-that-are-left.md) | Ten assumptions, each with its two histories | |
+| [When has a slow node missed a sender?](slow-handshakes.md) | Only after a longer wait, for handshakes and for unread requests | After one second's wait for a handshake |
 | [What if a sender fails unseen?](confirmation.md) | A gap is confirmed before it changes an alert | Keeping the alert as it is, while its rule goes on |
 | [And what is recorded meanwhile?](short-records.md) | Each change of an alert audits the records | Remembering the gaps in memory (9ed40367) |
 | [Should following every sender go?](following-senders-cheaply.md) | No: read fewer labels | [A sweep for overdue series](the-sweep-for-gaps.md) (375ddd35) |
@@ -231,7 +232,7 @@ These follow a measurement, and each led to several smaller decisions.
 - [The cost of a request](the-cost-of-a-request.md) at full size is misses of the cache. [A server of our own for gRPC](a-server-for-grpc.md).
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 - [Sweeps](sweeps.md) of small writes, [cheaper decoding](cheaper-decoding.md), [cheaper rounds of the log](cheap-rounds.md), and [snapshots that hold up nobody](snapshots-without-a-stall.md).
-- All of Harborlight on 24 machines: [the first run](where-the-time-goes.md), [the second](where-the-time-goes-again.md), [with real traffic](harborlight-with-real-traffic.md), [with narrow tenants](harborlight-with-narrow-tenants.md), and [twice the load](twice-harborlight.md).
+- All of Harborlight on 24 machines: [the first run](where-the-time-goes.md), [the second](where-the-time-goes-again.md), [with real traffic](harborlight-with-real-traffic.md), [with narrow tenants](harborlight-with-narrow-tenants.md), [twice the load](twice-harborlight.md), and [once more](harborlight-once-more.md).
 - What each release cost: [the figures of 0.3](figures-of-0.3.md), [the fixes of version 11](what-the-fixes-of-version-11-cost.md), and [narrow tenants and rows](the-cost-after-narrow-tenants.md).
 - [An attempt whose code was lost](an-attempt-that-was-lost.md), and what its notes taught.
 
@@ -285,6 +286,7 @@ The [known issues](../docs/known-issues.md) are those that are still open, in wh
 - [The promise check of 0.4](promise-check-of-0.4.md), with what [the first](the-first-fixes-of-0.4.md), [second](the-second-fixes-of-0.4.md), [third](the-third-fixes-of-0.4.md) and [fourth](the-fourth-fixes-of-0.4.md) batches of fixes broke, and [the leads that were left](leads-of-0.4.md).
 - [The promise check at version 11](promise-check-at-version-11.md): 1,300 tenants held at once, a leap of the date, a slow machine, and gaps that no node can see.
 - [The promise check of 0.5](promise-check-of-0.5.md): nearly every story with narrow tenants, real senders, a standby, and why seed 93008 failed.
+- [The promise check of 0.5](promise-check-of-0.5.md): narrow tenants, real senders, a standby and a lost zone.
 - The promise checks of [the lane](promise-check-of-the-lane.md), and of [narrow tenants](promise-check-of-narrow-tenants.md).
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.

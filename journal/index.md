@@ -263,7 +263,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md) | current |
 | 2027-01-10 | [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md) | current |
 | 2027-01-10 | [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md) | replaced |
-| 2027-01-10 | [The promise check at version 11](promise-check-at-version-11.md) | current |
+| 2027-01-10 | [The promise check at version 11](promise-check-at-version-11.md) | replaced |
 | 2027-01-10 | [The promise check of 0.5](promise-check-of-0.5.md) | current |
 | 2027-01-10 | [The promise check of narrow tenants](promise-check-of-narrow-tenants.md) | current |
 | 2027-01-10 | [The promise check of the lane](promise-check-of-the-lane.md) | current |

@@ -1,6 +1,6 @@
 # The promise check at version 11
 
-Date: 2027-01-10. Kind: record. Status: current.
+Date: 2027-01-10. Kind: record. Status: replaced by [the next check](promise-check-of-0.5.md).
 
 Area: Checking the fixes
 

@@ -17,6 +17,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The test of a half that is partly late](a-partly-late-half.md)
 - [The benchmark's check of a quantile that ties](a-quantile-that-ties.md)
 - [A replay over stale markers](a-replay-over-stale-markers.md)
+- [A seed and its replay, side by side](a-replay-side-by-side.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
 - [A second cause that came only by chance](a-second-cause-by-chance.md)
@@ -80,6 +81,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of the ruler and the shard after the last writers of version 8](the-last-writers-of-version-8.md)
 - [The simulation's truth, before a recording group's first window](the-phase-of-a-group-that-has-yet-to-run.md)
 - [The tests that changed with the lane](the-tests-of-the-lane.md)
+- [The thresholds of resharding](the-thresholds-of-resharding.md)
 - [The tests of a leap's trial, and of the grace for short stops](the-trial-of-a-leap.md)
 - [The scope `usage`, and folded rules](the-usage-scope-and-folded-rules.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)

@@ -15,4 +15,12 @@ The bound on usage now passes over a tenant that sends Datadog's requests, whose
 
 ## The second reader's verdict
 
-None yet.
+**The old stories were wrong. Two of the changes were weaker than they had to be, and have been mended.** The reader had written none of them.
+
+| Change | Verdict |
+|---|---|
+| The judge | **Weaker.** It also excused a read that ended *before* the loss, when no replica had been lost yet. The read must now end after the declared time. In a record of `partition-lost` we began that time a minute sooner, and took one point out of such a read: the changed judge passed it, and the mended one breaks B13. That run itself (seed 751002) holds, and so does the record of seed 412031 |
+| `team` | **Weaker.** A run had one protocol at a time, so a fault met only that one, and a short run never had the third. Now each pod keeps to one protocol, and every step writes all three, so no series has two writers. One run held: `team --narrow --seconds 80`, with seed 751001 |
+| `guards` | Stricter, by reading. The partitions that it expects come from the cluster's own word |
+| `bad-entry` | As strict, by reading. It still stops if it has garbled nothing, and requires the replica to say that it cannot apply an entry |
+| The bound on usage | Agreed, by reading. The record has no count to compare with. Such a tenant's totals must still never go down |

@@ -13,7 +13,8 @@ from stories import Run, story
 
 LAST = "last_over_time(pod_x[1h])"
 SETTLED = 60  # Seconds after which no paused node can still hold an earlier try of a request.
-PROTOCOLS = ("remote", "lines", "otlp")  # Each pod keeps to one, since a series' third change of writer in five minutes gets 400.
+# Each pod keeps to one protocol, since a series' third change of writer in five minutes gets 400.
+PROTOCOLS = ("remote", "lines", "otlp")
 Values = dict[str, float]
 
 
