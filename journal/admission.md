@@ -1,6 +1,6 @@
 # One admission controller
 
-Date: 2027-01-08. Status: current, but the window of surges [has been replaced](spare-capacity.md).
+Date: 2027-01-08. Status: current, but the window of surges [has been replaced](spare-capacity.md), and so has [the new epoch after a lag of 4.5 s](slow-handshakes.md).
 
 Area: Tenants, strangers and overload
 
