@@ -37,7 +37,8 @@ class Crowd:
         for n in self.c.nodes:
             process, text = n.process, n.call("GET", "/metrics", timeout=1).text
             for name, counts in (("swept", self.swept), ("lane", self.in_lane)):
-                if process and (found := re.search(rf"^tidemark_intake_{name}_requests_total (\S+)", text, re.MULTILINE)):
+                if process and (found := re.search(rf"^tidemark_intake_{name}_requests_total (\S+)", text,
+                                                   re.MULTILINE)):
                     counts[process.pid] = float(found[1])
 
     def claim(self, promise: str, ok: object, what: str) -> None:
@@ -63,7 +64,8 @@ class Crowd:
         self.claim("B12", not refused, f"the crowd's only refusal is 503 {refused[:3]}")
         swept = round(sum(self.swept.values()))
         self.claim("checker", swept > len(acked) / 4, f"the nodes served in sweeps: {swept} of {len(acked)}")
-        print(f"  crowd: {len(acked)} writes acknowledged, at least {swept} requests swept, {sum(self.in_lane.values()):.0f} in the lane", flush=True)
+        print(f"  crowd: {len(acked)} writes acknowledged, at least {swept} requests swept, "
+              f"{sum(self.in_lane.values()):.0f} in the lane", flush=True)
 
 
 async def post(connection: Connection, token: str, body: str) -> int:

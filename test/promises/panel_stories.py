@@ -195,7 +195,8 @@ def budgets(run: Run) -> None:
             lost = {p for p in due if p[0].endswith(job)} - {
                 (key_of(r["metric"]), round(t * 1000)) for r in result for t, _ in r["values"]
             }
-            run.claim("B6 L2 T7", not lost, "every acknowledged point is returned" + f": {sorted(lost)[:3]}" * bool(lost))
+            run.claim("B6 L2 T7", not lost,
+                      "every acknowledged point is returned" + f": {sorted(lost)[:3]}" * bool(lost))
             if job == "good" or refused and refused[0] < a.t0:
                 run.claim(
                     "Q12 T7", warned == (job == "bad"), f"only answers that could have read a lost series warn: {job}"

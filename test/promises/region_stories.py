@@ -75,7 +75,8 @@ def promote(run: Run, c: Cluster, load: Load, tenants: list[Tenant]) -> float:
 
 def end_gap(run: Run, new: Cluster, old: Cluster, shops: list[Shop]) -> None:
     def filled() -> bool:
-        reads = [s.tenant.read(n, "points", {"__name__": "sig_x"}, ms() - 1800_000, ms()) for s in shops for n in new.nodes]
+        reads = [s.tenant.read(n, "points", {"__name__": "sig_x"}, ms() - 1800_000, ms())
+                 for s in shops for n in new.nodes]
         return all(r.get("complete") for r in reads) or time.sleep(2)
 
     run.claim("F5", until(filled, 240), "the gap ends by itself once the old cluster is back")
@@ -96,12 +97,14 @@ def check_open_alert(run: Run, since: float) -> None:
     once = hook and all(p["state"] == "firing" and p["t0"] < since for p in hook)
     run.claim("F4", once, "a pager does not page an open alert again" + f": {hook[-2:]}" * (not once))
     same = len({(p["labels"]["tenant"], p["starts"]) for p in outside}) == len({p["labels"]["tenant"] for p in outside})
-    run.claim("F4", outside and same and outside[-1]["t0"] > now() - 100, "an open alert keeps its start, and is repeated")
+    run.claim("F4", outside and same and outside[-1]["t0"] > now() - 100,
+              "an open alert keeps its start, and is repeated")
 
 
 @story
 def standby(run: Run) -> None:
-    """Two regions have faults. The first is cut off, and dies if the seed is even. The standby takes over, and hands back."""
+    """Two regions have faults. The first is cut off, and dies if the seed is even.
+    The standby takes over, and hands back."""
     a, b = two_regions(run)
     load, edits, watch = Load(a, run.seed), Load(a, run.seed), Load(b, run.seed)
     shops = [Shop(run, load, f"shop{i}") for i in range(3)]

@@ -38,7 +38,8 @@ def balance(run: Run, nodes: list[Node], mode: str) -> subprocess.Popen[bytes]:
     lines += ["option httpchk GET /-/ready", *["option forwardfor"] * (mode == "http")]
     lines += [f"server {n.name} {n.ip}:9400 check inter 1s fall 3 rise 2" for n in nodes]
     if run.grpc:  # As agents.md says.
-        lines += ["listen grpc", "mode tcp", f"bind {BALANCER_IP}:4317", "option redispatch", "option httpchk GET /-/ready"]
+        lines += ["listen grpc", "mode tcp", f"bind {BALANCER_IP}:4317", "option redispatch",
+                  "option httpchk GET /-/ready"]
         lines += ["timeout connect 2s", "timeout client 60s", "timeout server 60s", "timeout check 2s"]
         check = "check port 9400 inter 1s fall 3 rise 2 on-marked-down shutdown-sessions"
         lines += [f"server {n.name} {n.ip}:4317 {check}" for n in nodes]

@@ -12,7 +12,8 @@ from stories import Run, story
 
 @story
 def starter(run: Run) -> None:
-    """The starter pack watches hosts, of which one is stuck for over two minutes as nodes fail. Another dies, and is retired."""
+    """The starter pack watches hosts, of which one is stuck for over two minutes as nodes fail.
+    Another dies, and is retired."""
     c = narrow_cluster(run, 3)
     load, team, deaths = Load(c, run.seed), Tenant(c, "team"), {}
     for host in (f"h{i}" for i in range(8)):
@@ -54,7 +55,8 @@ def found_from(c: Cluster, backup: str) -> None:
 
 @story
 def restore_live(run: Run) -> None:
-    """A cluster is lost. Its senders are pointed at new nodes, which are founded from a backup, and fail during the restore."""
+    """A cluster is lost. Its senders are pointed at new nodes, which are founded from a backup,
+    and fail during the restore."""
     old, backup = narrow_cluster(run, 3), run.dir + "/backup"
     load = Load(old, run.seed)
     shops = [Shop(run, load, f"shop{i}") for i in range(3)]

@@ -14,7 +14,8 @@ from steps import ask, ms, sure
 from stories import Run, story
 
 SERIES, PAST = 120, 240
-RANGES = {"rate": 180, "increase": 90, "delta": 120, "resets": 200, "changes": 75, "count_over_time": 150, "last_over_time": 100}
+RANGES = {"rate": 180, "increase": 90, "delta": 120, "resets": 200, "changes": 75, "count_over_time": 150,
+          "last_over_time": 100}
 
 
 def expected(function: str, points: list[list], t: int) -> float | None:
@@ -61,7 +62,8 @@ class Counters:
             point = [key("c_total", host=f"h{i}"), t + 500, rng.choice([0.0, 500.0])]
             sure(lambda: self.tenant.write(ready_node(c), [point], backfill=True), 120)
         else:
-            sure(lambda: self.tenant.delete(ready_node(c), {"__name__": "c_total", "host": f"h{i}"}, t - 15_000, t), 120)
+            sure(lambda: self.tenant.delete(ready_node(c), {"__name__": "c_total", "host": f"h{i}"},
+                                            t - 15_000, t), 120)
         self.changed[i] = now()
 
     def recorded(self, name: str) -> dict[tuple[str, int], float]:
@@ -69,7 +71,8 @@ class Counters:
         return {(r["metric"].get("host"), round(t * 1000)): float(v) for r in result for t, v in r["values"]}
 
     def judge(self, end: float) -> None:
-        """A window after a change must show it. One before it may have been evaluated before or after, and is left out."""
+        """A window after a change must show it.
+        One before it may have been evaluated before or after, and is left out."""
         raw = self.tenant.read(self.tenant.cluster.nodes[0], "points", {"__name__": "c_total"}, ms() - 3600_000, ms())
         assert raw["complete"]
         points, windows = dict(raw["data"]), sorted(t for _, t in self.recorded("tick") if t <= end * 1000)
@@ -95,7 +98,8 @@ def long_windows(run: Run) -> None:
     for turn, kind in enumerate(run.faults or run.rng.sample(FAULTS, 4)):
         time.sleep(40)
         for n in c.nodes:
-            kept += sum(map(float, re.findall(r"\ntidemark_query_kept_windows_bytes (.*)", n.call("GET", "/metrics").text)))
+            kept += sum(map(float, re.findall(r"\ntidemark_query_kept_windows_bytes (.*)",
+                                              n.call("GET", "/metrics").text)))
         if turn == 1:
             widen(c, "widened", 3)
         run.strike(c, kind)
