@@ -55,12 +55,14 @@ func followCommand(c *invocation) *cobra.Command {
 		return c.show(s, func(t table) {
 			if what := cmp.Or(request.Tenant, "all tenants"); stop {
 				t.printf("Stopped following %s. The copies stay standbys until you promote or delete them, or follow again.", what)
+			} else if s.AddressOnly {
+				t.printf("This cluster has taken over from the one at %s, and follows nothing new. It now asks that address to yield.", s.From)
 			} else {
 				t.printf("Following %s of %s. `tidemark status` shows how far the copy has come.", what, s.From)
 			}
 		})
 	})
-	cmd.Example = "  tidemark follow --url https://standby.example --from https://tidemark.example --from-token TOKEN"
+	cmd.Example = "  tidemark follow --url https://standby.example --from https://eu.tidemark.example --from-token TOKEN"
 	cmd.Flags().StringVar(&request.From, "from", "", "the cluster to follow, as this one's nodes reach it")
 	cmd.Flags().StringVar(&request.Token, "from-token", "", "an administrator's token of that cluster (TIDEMARK_FROM_TOKEN)")
 	cmd.Flags().BoolVar(&stop, "stop", false, "stop following")
@@ -124,6 +126,9 @@ func printStandby(t table, s *regions.Status) {
 	}
 	if n := count[regions.Promoted]; n > 0 {
 		t.printf("%s may lack points since the promotion, until the old cluster is back or you set loss_accepted_until.", plural(n, "tenant"))
+		if s.From != "" {
+			t.printf("The old cluster is awaited at %s. If that no longer leads to it, give its address to `tidemark follow --from`.", s.From)
+		}
 	}
 	printCopies(t, s.Tenants)
 	t.row()

@@ -145,38 +145,52 @@ func refusef(format string, args ...any) error {
 }
 
 // Follow links this cluster to another. If the error is a *catalog.Invalid, nothing has changed.
-func (f *Follower) Follow(ctx context.Context, r FollowRequest) error {
+//
+// If that cluster has yet to yield one of the tenants to this one, only the link's address and token change. The address that was
+// followed may well lead here since the promotion.
+func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly bool, _ error) {
 	link := catalog.Link{URL: strings.TrimSuffix(r.From, "/"), Token: r.Token, All: r.Tenant == ""}
 	if !strings.HasPrefix(link.URL, "http://") && !strings.HasPrefix(link.URL, "https://") {
-		return refusef("the cluster to follow needs a URL that begins with http:// or https://")
+		return false, refusef("the cluster to follow needs a URL that begins with http:// or https://")
 	}
 	hello, err := f.greet(ctx, link)
 	if err != nil {
-		return err
+		return false, err
 	}
 	c := f.cfg.Catalog
 	if link.Cluster = hello.Cluster; link.Cluster == uint64(c.Cluster().ID) {
-		return refusef("%s is this very cluster, or a copy of its disks; run follow at the standby, and name the other in --from", link.URL)
+		return false, refusef("%s is this very cluster, or a copy of its disks; run follow at the standby, and name the other in --from", link.URL)
 	}
 	names := slices.Sorted(maps.Keys(hello.Tenants))
 	if !link.All {
 		if _, exists := hello.Tenants[r.Tenant]; !exists {
-			return refusef("%s has no tenant %q, or is a standby for it", link.URL, r.Tenant)
+			return false, refusef("%s has no tenant %q, or is a standby for it", link.URL, r.Tenant)
 		}
 		names, link.Tenants = []string{r.Tenant}, []string{r.Tenant}
 	}
 	if err := c.Sync(ctx); err != nil {
-		return err
+		return false, err
+	}
+	if slices.ContainsFunc(names, func(id string) bool { return f.awaitsYield(id, link.Cluster) }) {
+		link.All, link.Tenants = false, nil
+		return true, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
 	}
 	both := slices.DeleteFunc(names, func(id string) bool {
 		t, exists := c.Tenant(id)
 		return !exists || (t.Region.Standby && t.Region.Peer == link.Cluster)
 	})
 	if len(both) > 0 {
-		return refusef("nothing is followed, since both clusters have %s, and here that is no copy of the other; "+
+		return false, refusef("nothing is followed, since both clusters have %s, and here that is no copy of the other; "+
 			"delete it at one of them, or follow other tenants with --tenant", nameSome(both))
 	}
-	return c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	return false, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+}
+
+// awaitsYield reports whether a tenant was promoted from the cluster from, which is still being asked to yield it.
+func (f *Follower) awaitsYield(id string, from uint64) bool {
+	t, exists := f.cfg.Catalog.Tenant(id)
+	link := f.cfg.Catalog.Link()
+	return exists && wasPromotedFrom(t, from) && link != nil && link.Cluster == from
 }
 
 func (f *Follower) greet(ctx context.Context, link catalog.Link) (hello Hello, _ error) {
@@ -252,6 +266,8 @@ type Status struct {
 	// Tenants are the standbys, and the promoted ones with a gap, the slowest first.
 	Tenants  []TenantStatus `json:"tenants"`
 	Problems []string       `json:"problems"`
+	// AddressOnly is set in the answer to a FollowRequest that has only said where the old cluster of a promotion is.
+	AddressOnly bool `json:"address_only,omitempty"`
 }
 
 // A TenantStatus has a tenant.Copied, whose times are 0 until the history has been copied.

@@ -23,7 +23,7 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 			p.lookForUnseen(ctx)
 		}
 		promoted := p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool {
-			return t.Region.PromotedAt != 0 && t.Region.Peer == p.id && catalog.ShareOf(t.ID) == share
+			return wasPromotedFrom(t, p.id) && catalog.ShareOf(t.ID) == share
 		})
 		if len(promoted) == 0 {
 			continue
@@ -34,6 +34,11 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 			}
 		}
 	}
+}
+
+// wasPromotedFrom holds from a tenant's promotion until the old cluster has yielded it, and its gap is filled.
+func wasPromotedFrom(t *tenant.Tenant, cluster uint64) bool {
+	return t.Region.PromotedAt != 0 && t.Region.Peer == cluster
 }
 
 // lookForUnseen ends the mark on unknown names once the old cluster runs no tenant any more, or the loss has been accepted.

@@ -9,6 +9,33 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// W2400: a standby follows the senders' address, and a takeover points that address at the standby.
+func TestAnOldClusterYieldsAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	first, standby := startRegion(t, 1, 4), startRegion(t, 1, 4)
+	balancer, sh := startSwitch(t, first), administering(standby.Nodes[0])
+	from, to := account{t, first.Nodes[0].URL, "a"}, account{t, standby.Nodes[0].URL, "a"}
+	at := time.Now().Add(-time.Minute)
+	follow := "follow --from-token " + adminToken + " --from "
+	from.write(seriesAt(at, 1, "up"))
+	sh.run(t, follow+balancer.URL, 0, "Following all tenants")
+	to.awaitSame(from, at, "up")
+
+	balancer.to.Store(standby)
+	sh.run(t, "promote", 0)
+	last := time.Now()
+	from.write(seriesAt(last, 1, "uncopied"))
+
+	sh.run(t, follow+from.url, 0, "follows nothing new")
+	account{t, to.url, "new"}.write(seriesAt(time.Now(), 1, "up"))
+	eventually(t, func(t *assert.CollectT) {
+		got, _ := to.ask(t, "uncopied", last.Add(time.Second))
+		require.Len(t, got, 1)
+	})
+	refused := post(from.url, upAt(time.Now()), bearer(adminToken, "X-Scope-OrgID", "a")...)
+	require.Contains(t, refused.body, "standby for tenant a")
+}
+
 func TestFollowingRefusesWrongInputAndAStandbyRefusesEdits(t *testing.T) {
 	t.Parallel()
 	first, standby := startRegion(t, 1, 4), startRegion(t, 1, 8)

@@ -31,8 +31,10 @@ func Routes(source *regions.Source, follower *regions.Follower) []rest.Route {
 				rest.Fail(w, http.StatusBadRequest, "reading what to follow: %v", err)
 				return
 			}
-			err := follower.Follow(r.Context(), request)
-			answer(w, follower.Status(), err)
+			addressOnly, err := follower.Follow(r.Context(), request)
+			status := follower.Status()
+			status.AddressOnly = addressOnly
+			answer(w, status, err)
 		}},
 		{Pattern: "DELETE /admin/standby", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
 			err := follower.Unfollow(r.Context(), r.URL.Query().Get("tenant"))
