@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -75,7 +76,9 @@ func (c Cluster) do(ctx context.Context, redirects redirectPolicy, method, path 
 	caller.Transport = cmp.Or(c.Transport, caller.Transport)
 	caller.CheckRedirect = redirects
 	resp, err := caller.Do(req)
-	if err != nil {
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		return nil, fmt.Errorf("%w; if your own authority signed it, name that authority's file in SSL_CERT_FILE", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
 	}
 	if resp.StatusCode/100 == 2 {

@@ -3,12 +3,15 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
@@ -21,14 +24,27 @@ import (
 
 func (n *node) admitsWrites() bool { return n.sender != nil && n.sender.Ready() }
 
-// newProbe returns the probe of an external URL, or nil if that is empty.
-func newProbe(externalURL string) heartbeat.Probe {
+// unansweredProbes is about a minute's worth.
+const unansweredProbes = 180
+
+// newProbe returns the probe of an external URL, or nil if that is empty. Failures count for nothing until a node has answered,
+// so it says once if none ever does.
+func newProbe(externalURL string, logger *slog.Logger) heartbeat.Probe {
 	if externalURL == "" {
 		return nil
 	}
 	ask := newReadinessCheck(externalURL)
+	var answered atomic.Bool
+	var failures atomic.Int64
 	return func(ctx context.Context, keptConnection bool) rpc.NodeID {
-		if node, admits := ask(ctx, keptConnection); admits {
+		node, admits, err := ask(ctx, keptConnection)
+		if err == nil {
+			answered.Store(true)
+		} else if !answered.Load() && failures.Add(1) == unansweredProbes {
+			logger.Warn("no node has ever answered at --external-url, so this node cannot tell when the load balancer fails; "+
+				"check the address, and give a private authority's certificate as SSL_CERT_FILE", "error", err)
+		}
+		if admits {
 			return node
 		}
 		return 0
@@ -39,7 +55,7 @@ func newProbe(externalURL string) heartbeat.Probe {
 func (n *node) answersClients(ctx context.Context, id rpc.NodeID) bool {
 	for _, m := range n.catalog.Members() {
 		if m.ID == id {
-			node, _ := newReadinessCheck(m.URL)(ctx, false)
+			node, _, _ := newReadinessCheck(m.URL)(ctx, false)
 			return node == id
 		}
 	}
@@ -47,7 +63,7 @@ func (n *node) answersClients(ctx context.Context, id rpc.NodeID) bool {
 }
 
 // newReadinessCheck returns a function that finds which node answers at a URL, if any, and whether that would admit a write.
-func newReadinessCheck(address string) func(ctx context.Context, keptConnection bool) (_ rpc.NodeID, admits bool) {
+func newReadinessCheck(address string) func(ctx context.Context, keptConnection bool) (_ rpc.NodeID, admits bool, _ error) {
 	target, _ := url.JoinPath(address, "/-/ready") // An address that does not parse fails every probe.
 	clients := map[bool]*http.Client{
 		false: {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}},
@@ -59,15 +75,15 @@ func newReadinessCheck(address string) func(ctx context.Context, keptConnection 
 			},
 		},
 	}
-	return func(ctx context.Context, keptConnection bool) (rpc.NodeID, bool) {
+	return func(ctx context.Context, keptConnection bool) (rpc.NodeID, bool, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 		if err != nil {
-			return 0, false
+			return 0, false, err
 		}
 		request.Header.Set(api.ProbeHeader, "true")
 		response, err := clients[keptConnection].Do(request)
 		if err != nil {
-			return 0, false
+			return 0, false, err
 		}
 		const longestAnswer = 4 << 10
 		_, _ = io.CopyN(
@@ -78,9 +94,9 @@ func newReadinessCheck(address string) func(ctx context.Context, keptConnection 
 		_ = response.Body.Close()
 		node, err := rpc.ParseID(response.Header.Get("X-Tidemark-Node"))
 		if err != nil {
-			return 0, false
+			return 0, false, fmt.Errorf("the answer, %s, is no node's", response.Status)
 		}
-		return node, response.StatusCode == http.StatusOK || response.Header.Get(api.AdmitsHeader) != ""
+		return node, response.StatusCode == http.StatusOK || response.Header.Get(api.AdmitsHeader) != "", nil
 	}
 }
 
@@ -110,7 +126,7 @@ func (n *node) probeRefusingNodes(ctx context.Context) error {
 		round, cancel := context.WithTimeout(ctx, timeout)
 		var probes sync.WaitGroup
 		for _, m := range n.catalog.Members() {
-			if probe := newProbe(m.URL); probe != nil && m.Has(catalog.Intake) && slices.Contains(refusing, m.ID) {
+			if probe := newProbe(m.URL, n.cfg.Logger); probe != nil && m.Has(catalog.Intake) && slices.Contains(refusing, m.ID) {
 				probes.Go(func() { n.sender.SeenServing(probe(round, false)) })
 			}
 		}
