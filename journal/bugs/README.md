@@ -127,6 +127,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U1500: after a recovery, rules record the deleted points that a backup has brought back](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 - [W1201: a standby missed deletions after the first cluster had gone back](w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md)
+- [W2400: the old cluster never yielded once its address had moved](w2400-the-old-cluster-never-yielded.md)
 
 ## Old copies of the catalog, and late calls
 
@@ -356,6 +357,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W14: a new series of a known host was not awaited in that host's aggregate](w14-new-series-of-a-known-host.md)
 - [W150: the first host to miss its turn can page when most tenants are cut off](w150-the-first-host-to-miss-its-turn.md)
 - [W1000: gRPC requests behind a failed write were never seen](w1000-grpc-requests-behind-a-failed-write.md)
+- [W2401: the shipped HAProxy failed requests in each rolling restart](w2401-haproxy-failed-requests-in-each-restart.md)
+- [W2402: nothing said that the probes of the load balancer had never worked](w2402-probes-that-never-worked-were-silent.md)
 - [Y10: an import ended the wait for a sender whose node was lost](y10-import-ended-a-wait.md)
 
 ## Rules and the pager
