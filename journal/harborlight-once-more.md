@@ -50,3 +50,7 @@ The slowest 1% of answered dashboards waited 4.0 s for a core for their scan, an
 
 **The fill has a limit of its own.** A leader lets 16,384 series be in creation at once, so that readers of its logs do not wait. Where commits are slow, that is few a second. One leader at half speed had 312 batches waiting, and the fill's senders, with 48 requests each, all came to wait for it while most machines were half idle. One sent 0.5 million points a second for a minute, and others 4.
 A first try with 24 requests each could not keep up with the present, and we stopped it.
+
+## The irregular fleet, with less to do
+
+**The question, written before the machines were borrowed again.** Slow handshakes no longer hold all tenants, early passes give way on a full node, a slow node can shed with a zone dark, and decoding and scans are cheaper. Do 16 nodes now carry the irregular fleet with real rules, TLS and tokens? None of those four has been seen on a node that its host starves.
