@@ -8,20 +8,20 @@ Someone who had written none of Tidemark brought [the list of promises](../test/
 It favoured what earlier checks had left out: tenants that start narrow, real senders, gRPC, a standby, a restore with its senders, and a lost zone. Fixes were landing meanwhile, so each run has its own commit.
 
 No acknowledged point was lost or doubled, and no complete answer was short or wrong. **Two runs had false and lost pages,** both by the known issue [U701](bugs/u701-a-cut-site-with-one-instance-pages.md).
-One bug is new: [W2500](bugs/w2500-a-panel-of-a-resharded-pair-is-slow.md), a slow panel. Every other failure was the checker's, and [the changes to it](changed-tests/stories-that-had-fallen-behind.md) have a page.
+One bug is new: [W2500](bugs/w2500-a-panel-of-a-resharded-pair-is-slow.md), a slow panel. One release was refused, also for the site of U701. Every other failure was the checker's, and [the changes to it](changed-tests/stories-that-had-fallen-behind.md) have a page.
 
 | Of the 178 promises | | |
 |---|---|---|
-| Held | 132 | All others. The list names the known issues that break some of them in other cases |
-| Held in part | 9 | S10, S13, S15, S16, S17, R25, D20, D23, O18 |
+| Held | 148 | All others. The list names the known issues that break some of them in other cases |
+| Held in part | 10 | B2, S10, S13, S15, S16, S17, R25, D11, D20, D23 |
 | Broke | 7 | B1, B11, B14, G10, G11, G13, R17 |
-| Not checked | 30 | B2, G15, G17, S12, S14, Q10, Q11, Q15, R11, R14, R20, R23, D5, D9, D10, D11, D24, O7, O8, O9, O15, O16, O17, A12, A13, L4, L6, T5, T6, T8 |
+| Not checked | 13 | G15, S12, S14, Q11, Q15, R20, D24, O15, O16, A13, T5, T6, T8 |
 
 The list had columns for the checks at 18c2b0d and 2cd29d4a, which 62e58808 still has. Many of its exceptions had since been withdrawn or narrowed, and it now says which.
 
 ## How it was run
 
-About ten runs at a time shared five cores, and a new one began only while those were under 68% busy. They were about two thirds busy on average, and up to 95% for ten seconds. The disk was shared with other work.
+About ten runs at a time shared five cores, and most began only while those were under 68% busy. They were 65% busy on average, and 99% in the worst ten seconds. The disk was shared with other work.
 So the loads were small: some 200 requests a second in the second checker, and mostly 2,000 series in the first. They say nothing about speed, or about power cuts.
 The real senders were Prometheus, vmagent 1.151 and Collector 0.165, behind HAProxy. Their stories have tokens, and the others TLS as well. Upgrades are from 9bd76629.
 
@@ -37,6 +37,8 @@ We first suspected the finalizing, as in [P650](bugs/p650-a-site-cut-in-the-firs
 
 So it is U701, which now has a marked test. The same site was awaited when its zone's node was cut off with it (`real-zone-split`). The site names itself in `X-Tidemark-Source`, so its team has done all that the manual asks.
 
+In `real-two-of-five`, `tidemark release` got 409 when it named that site, which is not awaited as a source (412083). With a Collector as the site it succeeded (412054). The story also releases just as the nodes return, which the error names as another cause, and one run of each does not rule that out.
+
 ## Why seed 93008 failed
 
 [That run](promise-check-of-narrow-tenants.md#the-first-checker) had 64 queries without an answer in 10 s, all of one tenant, on starved cores. We played its seed and flags four times, each on six cores of its own.
@@ -49,7 +51,7 @@ The table has the time of the largest tenant's panel, a `sum by (rack)` over abo
 | 62e58808 | Quiet | 0.09 s | 1.58 s | Kept |
 | 62e58808 | Quiet, without `--pairs` | 0.04 s | 0.08 s | Kept |
 
-It takes two causes. Starvation made that panel, and the two other tenants' panels, seven to nine times as slow, which alone breaks nothing. And the resharding made this one 14 to 17 times as slow, which is W2500.
+It takes two causes. Starvation made that panel, and two other tenants' panels, seven to nine times as slow, which left the others under 2 s. And the resharding made this one 14 to 17 times as slow, which is W2500.
 In the starved run, 49 of the 50 queries that took over 10 s after second 110 were sums of that tenant over many steps. The earlier guess, that it was only starvation, was half right. The earlier replay passed because 1.6 s is under 10.
 Each row is one run. We did not starve 62e58808.
 
@@ -67,9 +69,9 @@ The first `standby` judged only 30 complete answers of the standby. Its senders 
 
 **One thing is as documented, and may surprise.** A cluster that is restored from a backup calls its answers complete for the time since that backup, whose points it lacks. It knows that time, since it holds alerts for it, and a restore from a bucket does mark. That is the exception X39.
 
-## The 52 runs of the second checker
+## The 99 runs of the second checker
 
-Each is `test/promises/check.py STORY --seed SEED`. The stories that have no `--narrow` here are always narrow.
+Each is `test/promises/check.py STORY --seed SEED`. The stories that have no `--narrow` here are narrow by themselves.
 
 | Commit | Seed | Story | Result |
 |---|---|---|---|
@@ -117,16 +119,63 @@ Each is `test/promises/check.py STORY --seed SEED`. The stories that have no `--
 | 62e58808 | 412045 | `standby` | Held, now with reads at the standby's watermark |
 | 62e58808 | 412046 | `guards --narrow` | Failed Q2: the story expected eight partitions. The answer took 0.7 s, and named one |
 | 62e58808 | 412047 | `guards --narrow` | Held |
+| e64b141f | 412048 | `many-tenants --narrow` | Held |
 | 62e58808 | 412051 | `real-upgrade --narrow` | Held. Its site was a Collector |
 | 62e58808 | 412052 | `real-uplink --narrow --seconds 150` | **Seven false pages and three lost ones, with no upgrade: U701.** Its site was a Prometheus |
+| eaeba3d9 | 412054 | `real-two-of-five --narrow` | Held. Its site was a Collector |
 | e64b141f | 412071 | `five --narrow --new-machines --seconds 120` | Held |
 | e64b141f | 412072 | `edits-in-a-hold --narrow` | Held |
+| e64b141f | 412073 | `late-full --narrow` | Held |
 | e64b141f | 412074 | `alone --narrow --new-machines` | Held |
 | e64b141f | 412075 | `remove-race removed-return --narrow` | Held |
+| e64b141f | 412076 | `half-deleted rebirth overlap --narrow` | Held |
+| e64b141f | 412077 | `revoked-paused revoked-restart stale-request --narrow` | Held |
+| e64b141f | 412078 | `whole-requests reject-room --narrow` | Held |
+| e64b141f | 412079 | `failing-rule edits --narrow` | Held |
+| e64b141f | 412080 | `greedy crowded --narrow` | Held |
+| e64b141f | 412082 | `real-balancer-down --narrow --grpc` | Held |
+| e64b141f | 412083 | `real-two-of-five --narrow` | Failed R18: the release of a site with one `instance` got 409. Its pages were right |
+| e64b141f | 412084 | `real-node-dark --narrow --grpc` | Held |
+| e64b141f | 412085 | `real-token --narrow` | Held |
 | e64b141f | 412090 | `bad-entry --narrow` | Held |
+| e64b141f | 412091 | `team --narrow` | Held |
 | e64b141f | 412092 | `purge --narrow` | Held |
+| e64b141f | 412093 | `late-long-outage --narrow` | Held |
+| e64b141f | 412100 | `upgrade-five --seconds 60 --narrow` | Held |
+| e64b141f | 412101 | `recover-five --seconds 80 --narrow` | Held |
+| e64b141f | 412102 | `late-small-sender --narrow` | Held |
+| e64b141f | 412103 | `late-unreached --narrow` | Held |
+| e64b141f | 412104 | `late-always --narrow` | Held |
+| e64b141f | 412105 | `slow-machine --narrow` | Held |
+| eaeba3d9 | 412106 | `alone-joined --narrow` | Held |
+| eaeba3d9 | 412107 | `recover-behind --narrow` | Held |
+| eaeba3d9 | 412108 | `recover-stale --narrow` | Held |
+| eaeba3d9 | 412109 | `recover-choice --narrow` | Held |
+| eaeba3d9 | 412110 | `recover-reset --narrow` | Held |
+| eaeba3d9 | 412111 | `wipe-two --narrow` | Held |
+| eaeba3d9 | 412112 | `grow-wipe --narrow` | Held |
+| eaeba3d9 | 412113 | `grow-pause --narrow` | Held |
+| eaeba3d9 | 412115 | `restore-defaults --narrow` | Held |
+| eaeba3d9 | 412116 | `backup-cut --narrow` | Held |
+| eaeba3d9 | 412117 | `downsampled-apart --narrow` | The story stopped: it waited for an estimate that it had not asked for. It was changed, and not run again |
+| eaeba3d9 | 412118 | `fast-sender --narrow` | Held |
+| eaeba3d9 | 412119 | `full-reshard --narrow` | Held |
+| eaeba3d9 | 412126 | `overlap-slow --narrow` | Held |
+| eaeba3d9 | 412127 | `revoked-lag --narrow` | Held |
+| eaeba3d9 | 412128 | `revoked-replay --narrow` | Held |
+| eaeba3d9 | 412129 | `stale-settings --narrow` | Held |
+| eaeba3d9 | 412130 | `stale-pager --narrow` | Held |
+| eaeba3d9 | 412131 | `stale-layout --narrow` | Held |
+| eaeba3d9 | 412200 | `long-windows` | Held |
+| eaeba3d9 | 412201 | `storm --narrow --crowd --seconds 120` | Held |
+| eaeba3d9 | 412202 | `widening` | Held |
+| eaeba3d9 | 412203 | `panels` | Held |
+| eaeba3d9 | 412204 | `real-zone-dark --narrow --grpc` | Held |
+| 9901e906 | 412206 | `standby` | Held |
+| 9901e906 | 412207 | `restore-live` | Held |
+| 9901e906 | 412208 | `outgrown` | Held. The cluster widened the tenant by itself |
 
-## The 4 runs of the first checker
+## The 8 runs of the first checker
 
 Each is `tidemark-lab verify --seed SEED`.
 
@@ -136,10 +185,17 @@ Each is `tidemark-lab verify --seed SEED`.
 | 62e58808 | 412012 | `--scenario zone-down --speed 3 --bucket --block-duration 10s --pairs --items` | 69,080 | 49 | Kept |
 | 62e58808 | 412019 | `--scenario widening --speed 2 --pairs --delete` | 75,060 | 42 | Kept |
 | e64b141f | 412070 | `--faults wipe,amnesia,old-disk,relapse,bit-rot,kill-all,full-disk,stalled-disks --bucket --block-duration 5s --delete --items --duration 2m --speed 3` | 98,540 | 58 | Kept |
+| e64b141f | 412081 | `--scenario three-failures --speed 3` | 145,040 | 60 | Kept |
+| e64b141f | 412086 | `--scenario rolling-restart --speed 1` | 32,310 | 15 | Kept |
+| e64b141f | 412087 | `--faults wrong-date,clock-ahead,clock-behind,bucket-down,bucket-slow,bucket-damaged,outstay,kill --nodes 4 --bucket --block-duration 5s --items --duration 2m --speed 3` | 91,870 | 58 | Kept |
+| 9901e906 | 412209 | `--duration 90s --items --varied --pairs --delete --bucket --block-duration 5s` | 239,190 | 123 | Kept |
+
+Two more short runs on eaeba3d9 held: `transfer --narrow` with seed 412300, and `verify --duration 20s --faults kill,lossy,deaf` with seed 412301.
 
 ## What was not checked
 
 - Speed, power cuts, S3, more than seven nodes in a cluster, and hours of load.
-- A widening that the cluster begins by itself, a real SDK, and a real Datadog Agent.
+- A widening after 48 minutes or for lack of memory, a real SDK, and a real Datadog Agent.
 - A standby of single tenants, with real senders, or behind a load balancer.
+- Most stories on the last commit. Decoding, reads and holds were all changed during the check.
 - The stories that the table does not name, and the scenarios of page delay.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Status: current.
 
-[The check of 0.5](../promise-check-of-0.5.md) played stories that nobody had played since 0.4, and four failed for reasons of their own. Their checker changed them.
+[The check of 0.5](../promise-check-of-0.5.md) played nearly every story, and five failed for reasons of their own. Their checker changed them.
 
 | Where | What it demanded | What it does now |
 |---|---|---|
@@ -10,8 +10,10 @@ Date: 2027-01-10. Status: current.
 | `team` | 2xx for one series that is written by three protocols at random. Since 0.5 [that is two senders](../../docs/sending.md#senders-that-would-share-a-series), and the third switch in five minutes gets 400 | The protocol changes every 160 s, and the seed picks the first. A run has fewer switches, and every other demand is the same |
 | `guards` | It stopped at the scope `usage`, which it did not know. Then it required 8 missing partitions, also with `--narrow` | It tries that scope's routes like all others. The missing partitions must be exactly the tenant's, which is stricter |
 | `bad-entry` | It stopped, since it garbled only write entries of kind 1 | It also garbles kind 20, which version 11 writes |
+| `downsampled-apart` | It stopped, since it waited for an estimate, which is now given only on request | Its wait asks for one, as that of `downsampled` does. No claim has changed. It has not been run since |
 
 The bound on usage now passes over a tenant that sends Datadog's requests, whose points the record does not count. Only the new story `standby` has both.
+The new `restore-live` met the first row too. For one run it made no reads in the 30 s after the loss, and it makes them again.
 
 ## The second reader's verdict
 

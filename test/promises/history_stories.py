@@ -134,7 +134,7 @@ def downsampled_apart(run):
         run.strike(c, run.rng.choice(["kill", "pause", "isolate"]))
         time.sleep(30)
     ranged = lambda t, n, expr, step, shift=0, **more: ask(t, n, "query_range", query=expr, start=start / 1000 + shift, end=end / 1000, step=step, **more)
-    hourly = lambda t: ranged(t, c.nodes[0], "rate(old_total[5m])", 1700, 13)["tidemark"].get("resolution") == "1h"
+    hourly = lambda t: ranged(t, c.nodes[0], "rate(old_total[5m])", 1700, 13, resolution="estimate")["tidemark"].get("resolution") == "1h"
     assert until(lambda: hourly(whole) and hourly(moved) or time.sleep(5), 300), "nothing was downsampled"
     for kind in ("kill-all", "wipe", "pause"):
         time.sleep(20)
