@@ -35,6 +35,8 @@ type adoptRequest struct {
 	Partition model.Partition   `json:"partition"`
 	Rules     map[string][]byte `json:"rules,omitempty"`
 	Pagers    map[string][]byte `json:"pagers,omitempty"`
+	// OfOrphans says that they are a cluster's that has yielded, and replace nothing. Rules then has each tenant. See orphans.go.
+	OfOrphans bool `json:"of_orphans,omitempty"`
 }
 
 type adoptReply struct {
@@ -105,10 +107,10 @@ func (s *share) copyStates(ctx context.Context, r *round) error {
 	return errors.Join(err, dashboards.Wait())
 }
 
-func (s *share) adopt(ctx context.Context, r adoptRequest) error {
+func (p *peer) adopt(ctx context.Context, r adoptRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
-	if _, err := leadercall.Call[adoptReply](ctx, s.cfg.Network, s.cfg.Catalog.Replicas(r.Partition), methodAdopt, r); err != nil {
+	if _, err := leadercall.Call[adoptReply](ctx, p.cfg.Network, p.cfg.Catalog.Replicas(r.Partition), methodAdopt, r); err != nil {
 		return fmt.Errorf("storing the state of alerts in partition %d: %w", r.Partition, err)
 	}
 	return nil
@@ -121,6 +123,9 @@ func (f *Follower) serveAdopt(ctx context.Context, _ rpc.NodeID, r adoptRequest)
 		return adoptReply{}, nil
 	} else if err := f.cfg.Catalog.Sync(ctx); err != nil {
 		return adoptReply{}, err
+	} else if r.OfOrphans {
+		err := f.inherit(ctx, replica, r)
+		return adoptReply{Committed: err == nil}, err
 	}
 	var all errgroup.Group
 	for id, export := range r.Pagers {
@@ -132,10 +137,14 @@ func (f *Follower) serveAdopt(ctx context.Context, _ rpc.NodeID, r adoptRequest)
 			op.Tenants, op.States = append(op.Tenants, id), append(op.States, state)
 		}
 	}
+	err := errors.Join(proposeRules(replica, op), all.Wait())
+	return adoptReply{Committed: err == nil}, err
+}
+
+func proposeRules(replica *partition.Replica, op rulestate.Op) error {
 	proposed := make(chan error, 1)
 	replica.ProposeRules(rulestate.Entry(op), func(_ any, err error) { proposed <- err })
-	err := errors.Join(all.Wait(), <-proposed)
-	return adoptReply{Committed: err == nil}, err
+	return <-proposed
 }
 
 // adoptPager leaves out the spells, which name the other cluster's pages. Rules tell of theirs again.

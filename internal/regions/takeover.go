@@ -16,8 +16,10 @@ import (
 // stillAfter outlasts every write that the old cluster had begun to serve when it yielded.
 const stillAfter = 12 * time.Second
 
-// takeOver has the old cluster yield a share's promoted tenants and fills in their gaps, whenever it can be reached, until ctx ends.
+// takeOver has the old cluster yield a share's promoted tenants, ends its pages and fills in the gaps, whenever it can be reached, until ctx ends.
 func (p *peer) takeOver(ctx context.Context, share int) {
+	// inherited has the term in which each tenant's orphans were ended.
+	inherited := map[string]uint64{}
 	for clock.Sleep(ctx, roundEvery) {
 		if share == 0 {
 			p.lookForUnseen(ctx)
@@ -28,10 +30,18 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 		if len(promoted) == 0 {
 			continue
 		}
-		if partitions, err := p.askToYield(ctx, promoted); err == nil && clock.Sleep(ctx, stillAfter) {
-			if err := p.fill(ctx, promoted, partitions); err != nil && ctx.Err() == nil {
-				p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
-			}
+		partitions, err := p.askToYield(ctx, promoted)
+		if err != nil {
+			continue
+		}
+		// This comes first, since the old cluster loses its pages once it follows.
+		orphansErr := p.endNewOrphans(ctx, promoted, partitions, inherited)
+		if !clock.Sleep(ctx, stillAfter) {
+			return
+		}
+		isWhole := func(t *tenant.Tenant) bool { return partitions[t.ID] == nil || inherited[t.ID] == t.Region.Term }
+		if err := errors.Join(orphansErr, p.fill(ctx, promoted, partitions, isWhole)); err != nil && ctx.Err() == nil {
+			p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
 		}
 	}
 }
@@ -39,6 +49,20 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 // wasPromotedFrom holds from a tenant's promotion until the old cluster has yielded it, and its gap is filled.
 func wasPromotedFrom(t *tenant.Tenant, cluster uint64) bool {
 	return t.Region.PromotedAt != 0 && t.Region.Peer == cluster
+}
+
+func (p *peer) endNewOrphans(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition, inherited map[string]uint64) error {
+	due := slices.DeleteFunc(slices.Clone(promoted), func(t *tenant.Tenant) bool {
+		return partitions[t.ID] == nil || inherited[t.ID] == t.Region.Term
+	})
+	if len(due) == 0 {
+		return nil
+	}
+	ended, err := p.endOrphans(ctx, due, partitions)
+	for _, t := range ended {
+		inherited[t.ID] = t.Region.Term
+	}
+	return err
 }
 
 // lookForUnseen ends the mark on unknown names once the old cluster runs no tenant any more, or the loss has been accepted.
@@ -72,15 +96,18 @@ func (p *peer) askToYield(ctx context.Context, promoted []*tenant.Tenant) (map[s
 }
 
 // fill passes over a tenant whose loss has been accepted, since that may have deleted series. One that has not yielded keeps its
-// mark until then.
-func (p *peer) fill(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition) (err error) {
+// mark until then, and so does one that may not end yet.
+func (p *peer) fill(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition, mayEnd func(*tenant.Tenant) bool) (err error) {
 	wants, tenants, terms := map[model.Partition][]wanted{}, map[string]*tenant.Tenant{}, map[string]uint64{}
 	for _, was := range promoted {
 		t, ok := p.cfg.Catalog.Tenant(was.ID)
 		if !ok || (t.HasGap() && partitions[t.ID] == nil) {
 			continue
 		}
-		if terms[t.ID] = was.Region.Term; t.HasGap() {
+		if mayEnd(was) {
+			terms[t.ID] = was.Region.Term
+		}
+		if t.HasGap() {
 			tenants[t.ID] = t
 			for _, from := range partitions[t.ID] {
 				wants[from] = append(wants[from], wanted{Tenant: t.ID, Generation: t.Region.Generation, Since: t.Region.Copied.AsOf})

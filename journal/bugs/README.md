@@ -569,7 +569,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W550: a gap of seconds held a true page for its whole range](w550-a-hole-holds-a-page-without-bound.md)
 - [W551: a ratio paged for an SDK's gap on one of its sides](w551-a-ratio-with-a-gap-on-one-side.md)
 - [W1200: a deleted rule's records lost a promotion's mark](w1200-a-deleted-rules-records-lose-a-promotions-mark.md)
-- [W1202: a cluster that yields leaves its own pages open **(open)**](w1202-a-cluster-that-yields-leaves-its-pages-open.md)
+- [W1202: a cluster that yielded left its own pages open](w1202-a-cluster-that-yields-leaves-its-pages-open.md)
 
 ## Storage, backups and imports
 

@@ -53,6 +53,7 @@ Every change of 0.1.0 and 0.2.0, the bug fixes of 0.3.0, and the longer lists of
 
 ### Fixed in 0.5.0
 
+- A promoted cluster resolves the alerts that the old cluster leaves firing as it yields (W1202).
 - Many deletions in a large partition no longer fill a node's memory (W2200).
 - Without a readable `up`, a change of label in an HA pair no longer counts twice in a rule over a very large metric, beside a lost block, or for a target that stamps its samples. One replica's failed scrape no longer hides such a target's series (W601).
 - After a promotion, `follow` can give the old cluster's new address, so that it yields (W2400). `deploy/haproxy.cfg` no longer fails requests in a rolling restart (W2401). A node logs an `--external-url` that has never answered (W2402).

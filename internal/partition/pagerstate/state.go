@@ -74,7 +74,11 @@ func (s *State) Apply(entry []byte) (*Result, error) {
 	if t == nil || c.Epoch > t.epoch || c.ForgetAll {
 		t = newTenantState(c.Epoch)
 	}
-	result := t.apply(&c)
+	apply := t.apply
+	if c.Inherits {
+		apply = t.inherit
+	}
+	result := apply(&c)
 	s.add(c.Tenant, t)
 	return result, nil
 }

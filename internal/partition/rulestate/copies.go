@@ -153,21 +153,60 @@ func (g *Group) renumberPages(next func(uint64) uint64) {
 	}
 }
 
+// orphanRule is that of a page which another cluster has opened, so that it is a namesake of any page of this one's.
+var orphanRule = RuleID{Key: 1}
+
+// Orphans returns, by tenant, the State of an Adopt that ends the pages which a cluster's exports have left unresolved. They are like
+// the spells that a recovery has put in doubt: every destination is sent the resolution alone, unless it has the alert from another page.
+func Orphans(exports [][]byte, endsAt int64) (map[string][]byte, error) {
+	parts := map[string]*State{}
+	for _, export := range exports {
+		from, err := Restore(export)
+		if err != nil {
+			return nil, err
+		}
+		for tenant := range from.outbox.pages {
+			for _, p := range slices.DeleteFunc(from.Pages(tenant), func(p *Page) bool { return !p.mayBeShown() }) {
+				if parts[tenant] == nil {
+					parts[tenant] = New()
+				}
+				parts[tenant].outbox.add(tenant, Page{
+					Rule: orphanRule, Labels: p.Labels, Annotations: p.Annotations, External: p.External, Stamped: p.Stamped,
+					StartsAt: min(p.StartsAt, endsAt-1), EndsAt: endsAt, DoubtedUntil: endsAt, Listed: true,
+				})
+			}
+		}
+	}
+	states := make(map[string][]byte, len(parts))
+	for tenant, part := range parts {
+		states[tenant] = part.Snapshot()
+	}
+	return states, nil
+}
+
+// mayBeShown reports whether some destination may have the page as firing. One that is stamped may have been taken without a record.
+func (p *Page) mayBeShown() bool {
+	isOpen := func(d Delivery) bool { return !d.Resolved }
+	return !p.Settled && (slices.ContainsFunc(p.Deliveries, isOpen) || (len(p.Deliveries) == 0 && p.Stamped && p.IsToFire()))
+}
+
 // Adopt replaces the groups and pages of some tenants, and resolves nothing. It needs cluster version 11.
 type Adopt struct {
 	Tenants []string
 	// States has a result of Rearrange beside each tenant, or nothing.
 	States [][]byte
+	// Adds keeps what the tenants have, and takes results of Orphans.
+	Adds bool
 
 	decoded []*State
 }
 
 func (a Adopt) toProto() *rulestatepb.Op {
-	return &rulestatepb.Op{Op: &rulestatepb.Op_Adopt{Adopt: &rulestatepb.Adopt{Tenants: a.Tenants, States: a.States}}}
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Adopt{Adopt: &rulestatepb.Adopt{Tenants: a.Tenants, States: a.States, Adds: a.Adds}}}
 }
 
 func (d *decoder) adopt(m *rulestatepb.Adopt) Adopt {
-	a := Adopt{Tenants: m.Tenants, States: m.States}
+	a := Adopt{Tenants: m.Tenants, States: m.States, Adds: m.Adds}
 	if len(m.Tenants) != len(m.States) {
 		d.err = codec.ErrMalformed
 	}
@@ -181,8 +220,10 @@ func (d *decoder) adopt(m *rulestatepb.Adopt) Adopt {
 func (a Adopt) apply(s *State) bool {
 	replaced := map[string]bool{}
 	for _, tenant := range a.Tenants {
-		replaced[tenant] = true
-		delete(s.outbox.pages, tenant)
+		if !a.Adds {
+			replaced[tenant] = true
+			delete(s.outbox.pages, tenant)
+		}
 	}
 	for _, g := range s.groups {
 		if replaced[g.Tenant] {

@@ -842,7 +842,10 @@ type Change struct {
 	// Lets an alert that several late pages share keep the whole time for which they fired.
 	JoinsSpells bool `protobuf:"varint,31,opt,name=joins_spells,json=joinsSpells,proto3" json:"joins_spells,omitempty"`
 	// The tenant's state becomes the alerts, silences and records, as they are. For a standby, from cluster version 11.
-	Replace       bool `protobuf:"varint,40,opt,name=replace,proto3" json:"replace,omitempty"`
+	Replace bool `protobuf:"varint,40,opt,name=replace,proto3" json:"replace,omitempty"`
+	// The alerts and records are those of a cluster that has yielded. Whoever it has told of an alert that does not fire here is
+	// owed the resolution. From cluster version 11.
+	Inherits      bool `protobuf:"varint,41,opt,name=inherits,proto3" json:"inherits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +981,13 @@ func (x *Change) GetJoinsSpells() bool {
 func (x *Change) GetReplace() bool {
 	if x != nil {
 		return x.Replace
+	}
+	return false
+}
+
+func (x *Change) GetInherits() bool {
+	if x != nil {
+		return x.Inherits
 	}
 	return false
 }
@@ -1308,7 +1318,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x16\n" +
 	"\x06untold\x18\x05 \x03(\x06R\x06untold\x12\x1b\n" +
-	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\x8b\x04\n" +
+	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\xa7\x04\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1326,7 +1336,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x14\n" +
 	"\x05fence\x18\x1e \x01(\bR\x05fence\x12!\n" +
 	"\fjoins_spells\x18\x1f \x01(\bR\vjoinsSpells\x12\x18\n" +
-	"\areplace\x18( \x01(\bR\areplace\"z\n" +
+	"\areplace\x18( \x01(\bR\areplace\x12\x1a\n" +
+	"\binherits\x18) \x01(\bR\binherits\"z\n" +
 	"\x06Result\x12%\n" +
 	"\x0erefused_alerts\x18\x01 \x01(\rR\rrefusedAlerts\x12)\n" +
 	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\x12\x1e\n" +

@@ -410,7 +410,9 @@ type Adopt struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []string               `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	// Beside each tenant, an encoded Snapshot.
-	States        [][]byte `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	States [][]byte `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	// The states' pages are added to the tenants' own, and nothing is replaced.
+	Adds          bool `protobuf:"varint,3,opt,name=adds,proto3" json:"adds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *Adopt) GetStates() [][]byte {
 		return x.States
 	}
 	return nil
+}
+
+func (x *Adopt) GetAdds() bool {
+	if x != nil {
+		return x.Adds
+	}
+	return false
 }
 
 // Define creates a group, or moves it to a newer revision.
@@ -3455,10 +3464,11 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turn\x127\n" +
 	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutages\x121\n" +
 	"\x05adopt\x18( \x01(\v2\x19.tidemark.rulestate.AdoptH\x00R\x05adoptB\x04\n" +
-	"\x02op\"9\n" +
+	"\x02op\"M\n" +
 	"\x05Adopt\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x16\n" +
-	"\x06states\x18\x02 \x03(\fR\x06states\"\x8f\x03\n" +
+	"\x06states\x18\x02 \x03(\fR\x06states\x12\x12\n" +
+	"\x04adds\x18\x03 \x01(\bR\x04adds\"\x8f\x03\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +

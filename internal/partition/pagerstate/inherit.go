@@ -1,0 +1,62 @@
+package pagerstate
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// inherit takes over the alerts of which a cluster that has yielded has told its receivers, and that do not fire here. They are stored
+// as ended, and as known to those receivers, so the next flush resolves them. An alert that fires here ends in its own time.
+func (t *tenantState) inherit(c *Change) *Result {
+	theirs, result := map[uint64]*Alert{}, &Result{}
+	for _, a := range c.Alerts {
+		theirs[ID(a)] = a
+	}
+	for _, r := range c.Records {
+		own := t.records.byKey[r.Key]
+		var orphans []uint64
+		for _, id := range r.Firing {
+			if theirs[id] == nil || slices.Contains(own.GetFiring(), id) {
+				continue
+			}
+			a := t.alerts.byKey[id]
+			if a == nil {
+				if a = endedAt(theirs[id], c.At); t.alerts.bytes+Size(a) > c.MaxBytes {
+					result.RefusedAlerts++
+					continue
+				}
+				t.alerts.put(id, a)
+			}
+			if Until(a) <= c.At {
+				orphans = append(orphans, id)
+			}
+		}
+		if len(orphans) > 0 {
+			t.records.put(r.Key, withTold(own, r, orphans))
+		}
+	}
+	return result
+}
+
+// endedAt returns an alert that has fired at no time here, so that no other receiver is paged for it.
+func endedAt(a *Alert, at int64) *Alert {
+	return &Alert{
+		Labels: a.Labels, Annotations: a.Annotations, GeneratorUrl: a.GeneratorUrl,
+		StartsAt: min(a.StartsAt, at), EndsAt: at, ReceivedAt: at, UpdatedAt: at,
+	}
+}
+
+// withTold returns a record, which may be nil, whose receiver has heard of more alerts by another cluster's.
+func withTold(own, theirs *Record, more []uint64) *Record {
+	r := &Record{Key: theirs.Key, Receiver: theirs.Receiver, Integration: theirs.Integration, NotifiedAt: theirs.NotifiedAt}
+	if own != nil {
+		r = proto.CloneOf(own)
+	}
+	if !r.Open {
+		r.Open, r.FlushedAt, r.BegunAt = true, 0, 0 // The flush is due at once, so no page of this cluster's waits for longer.
+	}
+	r.Revision, r.Firing, r.Thread = r.Revision+1, append(r.Firing, more...), cmp.Or(r.Thread, theirs.Thread)
+	return r
+}

@@ -1,0 +1,133 @@
+package regions
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A tenant that has yielded notifies nobody, so its open pages are orphans. The cluster that has taken over ends them as it does its own.
+// It alone can, since only it knows which of those alerts it has open too, or is about to.
+
+// endOrphans takes the orphans of some promoted tenants, given their partitions in the old cluster, and returns the tenants for which
+// it could. Doing so again repeats resolutions.
+func (p *peer) endOrphans(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition) (ended []*tenant.Tenant, _ error) {
+	states, err := p.readStates(ctx, promoted)
+	if err != nil {
+		return nil, err
+	}
+	pages, err := rulestate.Orphans(states.exports, p.cfg.Clock.Now().UnixMilli())
+	if err != nil {
+		return nil, err
+	}
+	requests, failure := map[model.Partition]adoptRequest{}, error(nil)
+	for _, t := range promoted {
+		told, err := toldSince(states.homes[t.ID].Pager, t.Region.Copied.AsOf-(statesEvery+roundEvery).Milliseconds())
+		for _, from := range partitions[t.ID] {
+			err = cmp.Or(err, states.failed[from])
+		}
+		if failure = cmp.Or(failure, err); err != nil {
+			continue
+		}
+		if ended = append(ended, t); told == nil && pages[t.ID] == nil {
+			continue
+		}
+		first := t.Layout.First()
+		if _, ok := requests[first]; !ok {
+			requests[first] = adoptRequest{Partition: first, OfOrphans: true, Rules: map[string][]byte{}, Pagers: map[string][]byte{}}
+		}
+		requests[first].Rules[t.ID], requests[first].Pagers[t.ID] = pages[t.ID], told
+	}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for first, request := range requests {
+		all.Go(func() {
+			if err := p.adopt(ctx, request); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failure, ended = err, slices.DeleteFunc(ended, func(t *tenant.Tenant) bool { return t.Layout.First() == first })
+			}
+		})
+	}
+	all.Wait()
+	return ended, failure
+}
+
+// oldStates are those of some tenants' rules and pagers, and why some partitions have not given theirs.
+type oldStates struct {
+	exports [][]byte
+	homes   map[string]home
+	failed  map[model.Partition]error
+}
+
+func (p *peer) readStates(ctx context.Context, of []*tenant.Tenant) (oldStates, error) {
+	states, request := oldStates{homes: map[string]home{}, failed: map[model.Partition]error{}}, roundRequest{Cluster: p.id}
+	request.Standby, request.States = uint64(p.cfg.Catalog.Cluster().ID), true
+	request.Tenants = slices.Sorted(slices.Values(codec.Convert(of, func(t *tenant.Tenant) string { return t.ID })))
+	messages, err := p.ask(ctx, RoundPath, answerPatience, request, new(roundAnswer))
+	for i := 0; i < len(messages) && err == nil; i++ {
+		var answer tapAnswer
+		_, err = unpack(messages[i], &answer)
+		for _, a := range answer.Tapped {
+			if a.Error != "" {
+				states.failed[a.Partition] = fmt.Errorf("the pages in partition %d of the other cluster: %s", a.Partition, a.Error)
+			}
+			states.exports = append(states.exports, a.Rules)
+			maps.Copy(states.homes, a.Homes)
+		}
+	}
+	return states, err
+}
+
+// toldSince returns the part of a pager's export that its notifications since some time have left firing, or nil. The earlier ones were copied.
+func toldSince(export []byte, since int64) ([]byte, error) {
+	var state pagerstate.Tenant
+	if err := codec.UnmarshalStrict(export, &state); err != nil {
+		return nil, err
+	}
+	records := slices.DeleteFunc(state.Records, func(r *pagerstate.Record) bool { return len(r.Firing) == 0 || r.NotifiedAt < since })
+	if len(records) == 0 {
+		return nil, nil
+	}
+	return codec.AppendProto(nil, &pagerstate.Tenant{Alerts: state.Alerts, Records: records}), nil
+}
+
+// inherit is what a partition's leader does with an adoptRequest that is OfOrphans.
+func (f *Follower) inherit(ctx context.Context, replica *partition.Replica, r adoptRequest) error {
+	var all errgroup.Group
+	op := rulestate.Adopt{Adds: true}
+	for id, pages := range r.Rules {
+		t, exists := f.cfg.Catalog.Tenant(id)
+		if !exists || t.Region.PromotedAt == 0 {
+			continue
+		}
+		op.Tenants, op.States = append(op.Tenants, id), append(op.States, pages)
+		if here := f.cfg.Catalog.Pager(id); here != nil && r.Pagers[id] != nil {
+			all.Go(func() error {
+				var told pagerstate.Tenant
+				if err := codec.UnmarshalStrict(r.Pagers[id], &told); err != nil {
+					return err
+				}
+				_, err := replica.ProposePager(ctx, &pagerstate.Change{
+					Tenant: id, Epoch: here.Created, Inherits: true, Alerts: told.Alerts, Records: told.Records,
+					At: f.cfg.Clock.Now().UnixMilli(), MaxBytes: t.Settings.MaxPagerBytes(),
+				})
+				return err
+			})
+		}
+	}
+	return errors.Join(proposeRules(replica, op), all.Wait())
+}
