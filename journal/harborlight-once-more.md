@@ -54,3 +54,7 @@ A first try with 24 requests each could not keep up with the present, and we sto
 ## The irregular fleet, with less to do
 
 **The question, written before the machines were borrowed again.** Slow handshakes no longer hold all tenants, early passes give way on a full node, a slow node can shed with a zone dark, and decoding and scans are cheaper. Do 16 nodes now carry the irregular fleet with real rules, TLS and tokens? None of those four has been seen on a node that its host starves.
+
+## Half an hour, through every fault
+
+**The question, written before the run.** No run has lasted half an hour, had a full hour of history, or played the brief's three failures since tenants became narrow. Does the regular fleet's whole table hold on the final design?
