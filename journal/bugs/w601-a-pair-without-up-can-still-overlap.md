@@ -27,7 +27,11 @@ The first link took any beginning before a marker, and failed three older oracle
 
 ## What is left
 
-A rule gives up if a 32nd of the siblings does not fit into a query's memory, and only for a series whose scrape is not in the sample. A stamped series that is replaced within its first two scrapes is not linked.
+[W2100](w2100-a-stamped-series-of-one-scrape.md).
+
+## What it costs
+
+`BenchmarkChangingTargets` ran three times each, alternately, on two cores of a busy machine. The graph of a changing pair's selector took 48 to 49 ms against 38 to 56 before on one node, and 99 to 111 against 86 to 106 on six. That is within the noise, but does not rule out a tenth more. Pairs that do not change took as long as before. The sample and the slices were not measured.
 
 ## The tests
 
