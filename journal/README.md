@@ -233,7 +233,7 @@ These follow a measurement, and each led to several smaller decisions.
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 - [Sweeps](sweeps.md) of small writes, [cheaper decoding](cheaper-decoding.md), [cheaper rounds of the log](cheap-rounds.md), and [snapshots that hold up nobody](snapshots-without-a-stall.md).
 - All of Harborlight on 24 machines: [the first run](where-the-time-goes.md), [the second](where-the-time-goes-again.md), [with real traffic](harborlight-with-real-traffic.md), [with narrow tenants](harborlight-with-narrow-tenants.md), [twice the load](twice-harborlight.md), and [once more](harborlight-once-more.md).
-- What each release cost: [the figures of 0.3](figures-of-0.3.md), [the fixes of version 11](what-the-fixes-of-version-11-cost.md), and [narrow tenants and rows](the-cost-after-narrow-tenants.md).
+- What each release cost: [the figures of 0.3](figures-of-0.3.md), [the fixes of version 11](what-the-fixes-of-version-11-cost.md), [narrow tenants and rows](the-cost-after-narrow-tenants.md), and [the figures of 0.5](figures-of-0.5.md).
 - [An attempt whose code was lost](an-attempt-that-was-lost.md), and what its notes taught.
 
 ## Running it

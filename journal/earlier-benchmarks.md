@@ -589,3 +589,81 @@ A sixth of [Harborlight](../docs/capacity.md#harborlight) is 25 million series, 
 No answer was wrong. The cut may explain the missed pages. **The false pages [have not been traced](bugs/a17-false-pages-on-a-starved-host.md).** Their likeliest cause, writes that queue in front of slow nodes, is fixed.
 
 On another machine `8159ec6b` took 10.4 to 11.1 cores and 21 GiB, with a dashboard p99 of 45 to 53 ms. So in health 0.3 shows no gain in cores or dashboards at this size. With a node dead, its third run had a p99 of 61 ms, against 243 to 404.
+
+## The page of benchmarks before 0.5
+
+These sections stood in the manual until [the figures of 0.5](figures-of-0.5.md) took their place.
+
+### Results
+
+Three programs ran in turns, **only twice each**, on a 32-core AMD EPYC virtual machine, with the results cache off. Both runs are shown. [The journal](figures-of-0.3.md) has every run and command.
+
+| | 0.3 (`2c278c6a`) | Before 0.3 (`8159ec6b`) | First version (`8d60165`) |
+|---|---|---|---|
+| Cores | 3.3, 3.3 | 4.4, 5.6 | 9.9, 9.5 |
+| Peak memory, GiB | 7.5, 7.4 | 7.2, 7.4 | 15.2, 14.6 |
+| Dashboard p99, ms | 35, 32 | 30, 77 | 794, 662 |
+| Slowest panel of 100,000 series, ms | 59, 68 | 75, 282 | timeout, 9,699 |
+| Write p99, ms | 79, 78 | 74, 113 | 541, 201 |
+| Disk with logs, bytes a point and copy | 5.5, 5.4 | 5.7, 5.7 | 5.4, 5.4 |
+| A node killed: dashboard p99, ms | 22, 24 | 22, not kept | 485, 670 |
+| A node killed: write p99, ms | 79, 80 | 496, not kept | 992, 1,009 |
+
+**Go by `8159ec6b`'s first run.** Its second had a busy host, and was cut off with 15 pages missing. No other run missed a page, and none paged falsely or answered wrongly.
+
+### Five times the series
+
+A sixth of [Harborlight](../docs/capacity.md#harborlight) is 25 million series, 1.34 million points a second, 67,000 rules and 250 queries a second. Two programs ran it in turns, three times each, as six nodes on 16 cores of such a machine.
+
+| | `f2904852` | 0.4.0 (`9bd76629`) |
+|---|---|---|
+| Cores | 6.9 to 7.3 | 11.2, 11.6 |
+| Peak memory, GiB | 14.8 | 18.7, 19.1 |
+| Dashboard p99, ms | 34 to 39 | 62, 76 |
+| Write p99, ms | 158 to 169 | 214, 241 |
+
+**One run of 0.4.0 failed,** while its host withheld over five cores, and [a run of newer code](where-the-time-goes-again.md#the-same-changes-on-one-machine) has failed in the same way. No other run answered wrongly, paged falsely or missed a page. [The journal](the-cost-after-narrow-tenants.md) has every run.
+
+### Against VictoriaMetrics cluster
+
+**This is earlier code (`b763ee3`), on another machine.** Both kept three copies of the stand-in, in turns. These are medians of three runs, with the worst in brackets.
+
+| | Earlier Tidemark | VictoriaMetrics 1.150 |
+|---|---|---|
+| Dashboard p99, ms | 29 (30) | 255 (259) |
+| Cores | 6.6 (6.7) | 15.4 (16.0) |
+| Peak memory, GiB | 6.8 (6.8) | 34.5 (35.2) |
+| Write p99, ms | 148 (150), synced | 6.0 (6.1), not synced |
+| Disk, bytes a point and copy | 5.2 (5.4) | 3.6 (3.9) |
+
+Its dashboard values were not checked, and [another load generator](earlier-benchmarks.md#against-victoriametrics-cluster) once had it at 10.6 cores and 28.6 GiB.
+
+### Every kind of query
+
+This asks one node 305 queries, checks them against Prometheus's engine, and times single-node VictoriaMetrics 1.151 on those that it answers alike:
+
+    bin/tidemark-lab reads --sets small,pair --rounds 3 --settle 15s --seed 7 --victoria-metrics PROGRAM
+
+| **One run** of `a0f3f417` | Cores | Its time over ours, geometric mean | Our worst query, over its time |
+|---|---|---|---|
+| `small`: 15,000 series | 8 | 1.46 | 6.4 |
+| `pair`: 48,000, from two Prometheus servers | 8 | **0.82** | 13.7 |
+| `large`: 525,000 | 16 | 2.64 | 8.4 |
+| `million`: one panel | 16 | 19 (7,017 ms over 369) | |
+
+None of our answers was wrong or refused. `ea298d91` has 1.57 to 1.61 on `pair`, in [three runs](a-healthy-pair-reads-one-half.md#results) on 14 cores, and is slower on 23 of the 188 queries that take it over 5 ms.
+
+### Where Tidemark loses
+
+- **Writes wait** for the next flush and for two disks. In one run on a busy machine, `--prompt-writes` halved the median, for 48% more cores.
+- **It uses more disk** than VictoriaMetrics in its first hours, because of its log.
+- **Some reads are slower** than there: a pair's series, sums of native histograms, and listings of names.
+- **Pages about missing data come late after a fault.** With a node killed, the oldest window waited 106 s.
+- **Dashboards miss our aim** of 12 ms at p99, and are no quicker than in `8159ec6b`.
+- **It needs free cores.** In [single runs with 30,000 tenants](thirty-thousand-tenants.md#results) on a busy machine, a lost zone took p99 to 93 ms from 48% busy, and to 234 ms from 58%. From 72%, it had not recovered 130 s after an outage.
+- **It does not grow in proportion.** With earlier code, a node of 48 took [63 to 77%](scale.md#figures-for-6-to-48-nodes) of the points that a node of six did.
+
+### Not measured
+
+Release 0.3 was not measured against VictoriaMetrics's cluster, or with `--irregular` at the stand-in's size.
+Floods, long overloads and months of history have only [earlier figures](earlier-benchmarks.md). Long queries on a large node, and Amazon's S3, have none.

@@ -261,6 +261,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-09 | [The second fixes of 0.4, and what they cost](the-second-fixes-of-0.4.md) | current |
 | 2027-01-09 | [The third fixes of 0.4, and what they cost](the-third-fixes-of-0.4.md) | current |
 | 2027-01-10 | [A newcomer's walk through the manual](a-newcomers-walk.md) | current |
+| 2027-01-10 | [The figures of 0.5](figures-of-0.5.md) | current |
 | 2027-01-10 | [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md) | current |
 | 2027-01-10 | [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md) | current |
 | 2027-01-10 | [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md) | replaced |
