@@ -55,6 +55,37 @@ A first try with 24 requests each could not keep up with the present, and we sto
 
 **The question, written before the machines were borrowed again.** Slow handshakes no longer hold all tenants, early passes give way on a full node, a slow node can shed with a zone dark, and decoding and scans are cheaper. Do 16 nodes now carry the irregular fleet with real rules, TLS and tokens? None of those four has been seen on a node that its host starves.
 
+**They do.** This is one run of 37e86f13. Senders stayed within 29 s, where they had fallen 116 and 121 s behind. **Dashboards with a zone dark still miss their target, at 405 ms.**
+None of 856,418 answers was wrong, and that includes the audits of recorded series, which now keep behind their groups. All 1,190 true pages came and no false one, and the audit found every point.
+
+| | Health | Zone dark | It returns |
+|---|---|---|---|
+| Seconds | 150 | 180 | 150 |
+| **Cores of the nodes**; the limit is 5.4 | **56.5** | 51 | 65 |
+| GiB | 150 | 129, on 16 | 185 |
+| Half, 90% and all of the load's machines: within 10 s | 0, 0, 0 | 50, 140, 170 | 0, 0, 0 |
+| The same of the nodes, for 99% of dashboards within 200 ms | 0, 20, never | 160, never, never | 20, 120, 140 |
+| Writes, typical and slowest 1%, ms | 134, 465 | 180, 1,935 | 142, 484 |
+| **Dashboards**, ms; in the fault from 10 s on | 15, **150** | 29, **405** | 18, 176 |
+| Delay of windows, s | 18, 60 | 58, 290 | 42, 124 |
+| Pages about values: typical and worst, s | 36, 145 | 35, 243 | 36, 94 |
+| Pages about dead hosts | 75, 314 | 110, 284 | 75, 148 |
+| Computing, % of the live machines | 25 | 35 | 29 |
+| Sending: the nodes' calls and HTTP | 5 | 6 | 6 |
+| Interrupts and other programs, the tunnel among them | 12 | 12 | 11 |
+| Waiting for the disk | 0.6 | 0.4 | 0.7 |
+| Withheld by the hosts | 13 | 13 | 15 |
+| Idle | 45 | 35 | 39 |
+| Cores for writes; for queries | 14.6; 13.8 | 13.0; 12.3 | 15.8; 15.4 |
+| Checks for late series, and early passes | **0.3** | **3.8** | 3.2 |
+
+**Don't credit the code with all of it.** These were other machines, and four changes came at once. Cores fell by a third from the profiled run. Half of that is early passes that no longer run in health, which the log bears out: no node reported slow handshakes, where they had 28 times.
+Writes took 28% less, where [the changes' own timings](a-target-is-read-once.md) would give about 6% of all cores. The hosts withheld about as much in the fault, but a core that is shared with a busy neighbour does less, and we cannot see that.
+
+With the zone dark the slowest 1% of dashboards waited 227 of their 630 ms for majorities. The last nodes were those that led the most. Early passes, checks, ticks and outlooks took 9% of the nodes' cores, and 15% with heartbeats and the survey.
+
+Two things are as they were. All windows stand for 100 s when the zone goes, and again when it returns, since its intakes may have missed senders. And in health 287 leaders were shed and 247 returned within 140 s, as the hosts' share wavered. We have not measured whether that helps the tail or makes it.
+
 ## Half an hour, through every fault
 
 **The question, written before the run.** No run has lasted half an hour, had a full hour of history, or played the brief's three failures since tenants became narrow. Does the regular fleet's whole table hold on the final design?
