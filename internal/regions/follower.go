@@ -146,7 +146,7 @@ func refusef(format string, args ...any) error {
 
 // Follow links this cluster to another. If the error is a *catalog.Invalid, nothing has changed.
 //
-// If that cluster has yet to yield one of the tenants to this one, only the link's address and token change. The address that was
+// If this cluster is still taking over one of the tenants from that one, only the link's address and token change. The address that was
 // followed may well lead here since the promotion.
 func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly bool, _ error) {
 	link := catalog.Link{URL: strings.TrimSuffix(r.From, "/"), Token: r.Token, All: r.Tenant == ""}
@@ -161,19 +161,22 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 	if link.Cluster = hello.Cluster; link.Cluster == uint64(c.Cluster().ID) {
 		return false, refusef("%s is this very cluster, or a copy of its disks; run follow at the standby, and name the other in --from", link.URL)
 	}
+	if err := c.Sync(ctx); err != nil {
+		return false, err
+	}
+	if f.awaitsOld(r.Tenant, link.Cluster) {
+		link.All = false
+		return true, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	}
 	names := slices.Sorted(maps.Keys(hello.Tenants))
 	if !link.All {
 		if _, exists := hello.Tenants[r.Tenant]; !exists {
 			return false, refusef("%s has no tenant %q, or is a standby for it", link.URL, r.Tenant)
 		}
 		names, link.Tenants = []string{r.Tenant}, []string{r.Tenant}
-	}
-	if err := c.Sync(ctx); err != nil {
-		return false, err
-	}
-	if slices.ContainsFunc(names, func(id string) bool { return f.awaitsYield(id, link.Cluster) }) {
-		link.All, link.Tenants = false, nil
-		return true, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	} else if len(names) == 0 && f.hasReplaced(link.Cluster) {
+		return false, refusef("nothing is followed, since %s has already yielded to this cluster, and runs no tenant; "+
+			"to have it follow this one, run follow there", link.URL)
 	}
 	both := slices.DeleteFunc(names, func(id string) bool {
 		t, exists := c.Tenant(id)
@@ -186,11 +189,22 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 	return false, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
 }
 
-// awaitsYield reports whether a tenant was promoted from the cluster from, which is still being asked to yield it.
-func (f *Follower) awaitsYield(id string, from uint64) bool {
-	t, exists := f.cfg.Catalog.Tenant(id)
+// awaitsOld reports whether the link is to a cluster from which a tenant, or with an empty name any, is still being taken over.
+// That lasts beyond its yield, so the tenants that it says it runs do not tell.
+func (f *Follower) awaitsOld(id string, old uint64) bool {
 	link := f.cfg.Catalog.Link()
-	return exists && wasPromotedFrom(t, from) && link != nil && link.Cluster == from
+	if link == nil || link.Cluster != old {
+		return false
+	}
+	promoted := f.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return (id == "" || t.ID == id) && wasPromotedFrom(t, old) })
+	return len(promoted) > 0 || (id == "" && link.UnseenUntil != 0)
+}
+
+// hasReplaced reports whether this cluster runs tenants that it took over from another, and does not follow all of that one's.
+func (f *Follower) hasReplaced(old uint64) bool {
+	link := f.cfg.Catalog.Link()
+	taken := f.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return !t.Region.Standby && t.Region.Peer == old })
+	return len(taken) > 0 && (link == nil || !link.All)
 }
 
 func (f *Follower) greet(ctx context.Context, link catalog.Link) (hello Hello, _ error) {

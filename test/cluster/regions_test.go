@@ -36,6 +36,33 @@ func TestAnOldClusterYieldsAtAnotherAddress(t *testing.T) {
 	require.Contains(t, refused.body, "standby for tenant a")
 }
 
+// W2050: an operator gives the old cluster's address once more, or after that cluster has been reached all the same.
+func TestFollowingAClusterThatHasYieldedShutsOutNoNewTenant(t *testing.T) {
+	t.Parallel()
+	first, standby := startRegion(t, 1, 4), startRegion(t, 1, 4)
+	sh := administering(standby.Nodes[0])
+	from, to := account{t, first.Nodes[0].URL, "a"}, account{t, standby.Nodes[0].URL, "a"}
+	at := time.Now().Add(-time.Minute)
+	follow := "follow --from-token " + adminToken + " --from " + from.url
+	from.write(seriesAt(at, 1, "up"))
+	sh.run(t, follow, 0, "Following all tenants")
+	to.awaitSame(from, at, "up")
+	sh.run(t, "promote", 0)
+
+	// It is asked again and again: before the yield, until the gap is filled, and after that.
+	request := `{"from": "` + from.url + `", "token": "` + adminToken + `"}`
+	for end := time.Now().Add(waitLimit); ; time.Sleep(200 * time.Millisecond) {
+		a := call("PUT", to.url+"/admin/standby", request, bearer(adminToken)...)
+		if a.status != http.StatusOK {
+			require.Contains(t, a.body, "has already yielded")
+			break
+		}
+		require.Contains(t, a.body, `"address_only":true`)
+		require.True(t, time.Now().Before(end), "the takeover has not ended")
+	}
+	account{t, to.url, "new"}.write(seriesAt(time.Now(), 1, "up"))
+}
+
 func TestFollowingRefusesWrongInputAndAStandbyRefusesEdits(t *testing.T) {
 	t.Parallel()
 	first, standby := startRegion(t, 1, 4), startRegion(t, 1, 8)
