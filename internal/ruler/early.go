@@ -101,7 +101,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	}
 	hasWork, isPutOff := !s.readAhead(ctx, &pass), false
 	if hasWork {
-		end, isWhole := s.beginWholePass()
+		end, isWhole := s.beginWholePass(time.Duration(s.outlook.Limit-state.Next) * time.Millisecond)
 		defer end()
 		if isPutOff = !isWhole; isPutOff {
 			s.metrics.earlyPutOff.Inc()
@@ -128,11 +128,13 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	s.planNextPass(&pass, began, isPutOff)
 }
 
-// planNextPass follows a pass that began at a monotonic time. What has been put off waits for the next window.
+// planNextPass follows a pass that began at a monotonic time.
 func (s *step) planNextPass(pass *rules.EarlyPass, began time.Duration, isPutOff bool) {
 	work, now := &s.work.early, s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
-	if due := work.progress.Unconfirmed(); due != 0 && !isPutOff {
+	if isPutOff {
+		work.limitDue = min(work.limitDue, s.outlook.Limit+putOffFor.Milliseconds())
+	} else if due := work.progress.Unconfirmed(); due != 0 {
 		work.limitDue = min(work.limitDue, max(s.confirmedAt(due), s.outlook.Limit))
 	}
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)

@@ -42,20 +42,23 @@ func (s *step) leavePassPlace() {
 
 // If slow passes took all those places, no other group could even read ahead, and a new breach would wait for a whole round of
 // them. So while some are slow, a crowded node lets only a few evaluate their whole groups. The others keep to their urgent rules
-// (rules/urgent.go) until their next window. A group may have one more of the places for each while that it has been put off. So
-// the longest waiting go first, and no group is put off for good.
+// (rules/urgent.go), and soon ask again. The longer a group has been put off, the more of the places it may have. Only the longest
+// waiting may have all, however long a round takes, so no group is put off for good.
 const (
 	leastWholePasses, mostWholePasses = 32, maxEarlyPasses - 8
-	wholePassPlacePer                 = 15 * time.Second
+	// A group has all places no sooner than after leastWaitForAll. One with a long interval asks again after putOffFor.
+	leastWaitForAll, putOffFor = 6 * time.Minute, 30 * time.Second
 	// Passes are short of processor time if so many have been under way for so long.
 	manySlowPasses, slowPass = 8, 500 * time.Millisecond
 )
 
 // beginWholePass reports whether the step may evaluate all rules early. It must call end in either case.
-func (s *step) beginWholePass() (end func(), ok bool) {
+// Its lane's next window is overdue by so much, and any longer wait was in an earlier hold.
+func (s *step) beginWholePass(overdue time.Duration) (end func(), ok bool) {
 	work, now := &s.work.early, s.cfg.Clock.Mono()
-	since := cmp.Or(work.putOffAt, now)
-	places := min(leastWholePasses+int64((now-since)/wholePassPlacePer), mostWholePasses)
+	since := max(cmp.Or(work.putOffAt, now), now-max(overdue, 0))
+	waited := now - since
+	places := leastWholePasses + int64((mostWholePasses-leastWholePasses)*waited/max(s.longestWait(now, waited), leastWaitForAll))
 	if s.wholePasses.Add(1) > places && s.crowded && s.slowPasses.Load() >= manySlowPasses {
 		s.wholePasses.Add(-1)
 		work.putOffAt = since
@@ -68,4 +71,13 @@ func (s *step) beginWholePass() (end func(), ok bool) {
 			s.slowPasses.Add(-1)
 		}
 	}, true
+}
+
+// longestWait notes one group's wait, and returns about the longest of any. That fades by a second each second.
+func (s *Scheduler) longestWait(now, waited time.Duration) time.Duration {
+	longest := time.Duration(s.longestWaitFadesAt.Load()) - now
+	if waited > longest {
+		s.longestWaitFadesAt.Store(int64(now + waited)) // A longer one that this overwrites is soon noted again.
+	}
+	return max(longest, waited)
 }

@@ -72,6 +72,7 @@ type Scheduler struct {
 
 	passesInOtherTiers      atomic.Int64 // see maxEarlyPasses
 	wholePasses, slowPasses atomic.Int64 // see beginWholePass
+	longestWaitFadesAt      atomic.Int64 // see longestWait
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
