@@ -40,7 +40,10 @@ func (r *run) auditRecords(ctx context.Context) {
 	})
 }
 
-var errNotRecorded = errors.New("it has written nothing in five minutes")
+// A rule must have finished a window within so long before any time.
+const recordedWithin = 5 * time.Minute
+
+var errNotRecorded = errors.New("it has finished no window in five minutes")
 
 // evaluatedThrough returns the newest window that a record's group has finished. Of a later one, an early evaluation may have
 // written only the series that were complete.
@@ -69,7 +72,7 @@ func (r *run) evaluatedThrough(ctx context.Context, record pager.Record) (int64,
 
 // auditRecord checks the last window that a rule had finished by some time.
 func (r *run) auditRecord(ctx context.Context, record pager.Record, at int64) (outcome, error) {
-	t := record.Panel.Tenant
+	t, oldest := record.Panel.Tenant, at-recordedWithin.Milliseconds()
 	if r.system.tidemark {
 		finished, err := r.evaluatedThrough(ctx, record)
 		if err != nil {
@@ -83,10 +86,9 @@ func (r *run) auditRecord(ctx context.Context, record pager.Record, at int64) (o
 		return result, err
 	}
 	seconds, ok := answer.Last()
-	if !ok {
+	if steps.Start = int64(math.Round(seconds * 1000)); !ok || steps.Start <= oldest {
 		return failed, errNotRecorded
 	}
-	steps.Start = int64(math.Round(seconds * 1000))
 	steps.End = steps.Start
 	answer, _, err = r.system.query(ctx, t, record.Query, steps, time.Minute)
 	return judge(answer, err, func() error { return record.Panel.Check(answer, steps, r.expectation(t)) })
