@@ -44,7 +44,8 @@ Most passes page nobody. They record, keep an alert firing, or find that they st
 | Let whichever group comes next have a free place | On paper: some would be unlucky for ever |
 | A priority in each scan | Not built. It changes a format, and frees no place |
 | Read ahead also for tenants with a silent source, to find their urgent rules | Not built. We reckoned 4 to 6 cores at full size, which is most of the gain |
-| **One more place for each 15 s that a group has been put off** | Kept. That is nearly in order for six minutes, and by chance after that |
+| One more place for each 15 s that a group has been put off | Nearly in order for six minutes. We took it for chance after that, but [the same groups lost each time](bugs/w2051-groups-that-were-put-off-for-good.md) |
+| **The same, with steps that grow with the longest wait** | Kept |
 
 In the ruler's test, 600 groups all want a pass in each window, and a round takes 200 s. All 20 urgent pages, due at about 200 s, had come by 290 s. In a first version of twice the size, 3 of 20 came without this.
 We had guessed that all other pages would come within one and a half rounds. 595 of 600 did, and all within two.

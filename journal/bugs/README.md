@@ -127,6 +127,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U1500: after a recovery, rules record the deleted points that a backup has brought back](u1500-rules-record-points-that-a-restore-brought-back.md)
 - [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
 - [W1201: a standby missed deletions after the first cluster had gone back](w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md)
+- [W2050: following a cluster that had yielded shut out new tenants](w2050-following-a-cluster-that-had-yielded.md)
 - [W2400: the old cluster never yielded once its address had moved](w2400-the-old-cluster-never-yielded.md)
 
 ## Old copies of the catalog, and late calls
@@ -867,6 +868,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [V900: resting connections all woke at once, and took a node over its memory](v900-resting-connections-all-woke-at-once.md)
 - [W1001: each stalled gRPC stream kept the memory of a window](w1001-a-stalled-stream-keeps-a-window.md)
 - [W1300: while an intake held all tenants, partitions ended a period every second](w1300-a-period-for-every-second-of-an-overload.md)
+- [W2051: on a full node, some groups never had an early pass](w2051-groups-that-were-put-off-for-good.md)
 - [W2200: many deletions filled memory with heads that asked for no snapshot](w2200-deletions-left-heads-that-no-snapshot-freed.md)
 - [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
 - [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)

@@ -27,3 +27,8 @@ A mark on each gap would have spared that query, for a change of the format.
 `TestTheFirstHostToMissItsTurnPagesNobodyThoughItsTenantIsHeard` has lost its mark, and passed with 12 new seeds. `TestAHostThatIsCutOffKeepsNoOtherSourcesGapYoung` is the other side. It fails if all the tenant's gaps stay young.
 
 With a `confirm_seconds` of 0 that host still pages, before anything tells its cut from a death. So does one that is cut off more than `confirm_seconds` before the others.
+
+## The price
+
+A host that is a source by itself, and truly dies less than `confirm_seconds` before most tenants are cut off, leaves the same record as the first to miss its turn. So it is awaited with them, and still is when the others are back.
+In two seeds its page had come after about 3½ minutes before this fix, and had not come after 20 minutes with it. The tenant got `TidemarkSourceSilent` in time, and a release brought the page within 30 s.

@@ -92,6 +92,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [A test that waited for usage to double](usage-after-a-resharding.md)
 - [Waiting by sources](waiting-by-sources.md)
+- [The tests of waiting that gives way, and the audit of records](waiting-that-gives-way.md)
 - [The test of a rule's series on a full node](who-is-refused-on-a-full-node.md)
 - [Windows that are read ahead, and a series that begins after a trouble](windows-that-are-read-ahead.md)
 - [The tests of writes without a stamp](writes-without-a-stamp.md)

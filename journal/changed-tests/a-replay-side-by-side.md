@@ -20,3 +20,5 @@ It now fails. `TestAReplayFailsItsSeedIfItDiffersOrBreaksAnInvariant` failed in 
 
 So the replay is free without the detector, and with it adds all of its 2 s of processor time. The commit had halved the two rows of `TestFleets` in `test/pool/costs.txt`, to 350 s for 550 s of processor time, which one core cannot do. They are back at 700.
 `TestFleets` itself was not timed for this reading. To halve it, the two plays need a process each.
+
+Another reader checked that mend, by reading and by its test. **It is stricter:** it only adds a way to fail, and keeps the first play's error if both have one.

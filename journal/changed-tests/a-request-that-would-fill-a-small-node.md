@@ -18,3 +18,5 @@ A second reader finds that the test which wanted 503 was wrong, since it require
 
 A later reader, who went through these pages for verdicts that were still owed, found that the last one had not been acted on. Now every try before the 413 must get 503, and not for memory.
 That is stricter than before, by reading, and still allows a 503 that 0.3.0's test did not. It passed 24 runs of 24, of which 18 shared one core with one or two other copies. It was not seen to fail.
+
+Another reader checked that change, by reading. **It is stricter:** it has the same time limit, judges every try, and no longer lets a 204 or a 500 pass.

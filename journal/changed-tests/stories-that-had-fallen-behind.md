@@ -26,3 +26,6 @@ The new `restore-live` met the first row too. For one run it made no reads in th
 | `guards` | Stricter, by reading. The partitions that it expects come from the cluster's own word |
 | `bad-entry` | As strict, by reading. It still stops if it has garbled nothing, and requires the replica to say that it cannot apply an entry |
 | The bound on usage | Agreed, by reading. The record has no count to compare with. Such a tenant's totals must still never go down |
+
+Another reader checked the two mends, by reading. **Both are stricter.** The judge's new condition is the old one and one more, so it excuses no read that it did not before. `team` writes each pod at each step as it did, and every protocol's request still has the series that must be dropped.
+A step is now three requests, and the read that follows comes after all of them.

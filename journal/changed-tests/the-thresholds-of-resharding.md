@@ -25,3 +25,5 @@ We changed `widening.go` in 15 ways, one at a time: each constant up and down, a
 | More partitions than the cluster has | They did not check that either | The tenant must get exactly all of them |
 
 With those assertions all 15 fail. The manual's "over 2 million" left out the 5%, and is now 2.1 million.
+
+Another reader checked those assertions. **They are stricter:** none was removed, and one that wanted any number of partitions now wants 512. They agree with the manual's table.
