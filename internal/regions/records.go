@@ -7,14 +7,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // Records knows which metrics rules may have recorded from a promotion's gap, and how far back their points lie. The present rules tell
-// that for themselves. Before an edit takes one away, the catalog notes its reach in the tenant.Handover.
+// that for themselves. Before an edit takes one away, the catalog notes its reach in the tenant.Handover. A cluster that is followed
+// cannot know whether its standby has been promoted, so it notes each such edit among the tenant.RetiredRules, for the answer to a yield.
 type Records struct {
 	catalog *catalog.Catalog
+	clock   clock.Clock
 	// known has a *knownRules for each tenant that has been asked for.
 	known sync.Map
 }
@@ -28,7 +32,7 @@ type knownRules struct {
 }
 
 // NewRecords returns those of a catalog's tenants.
-func NewRecords(c *catalog.Catalog) *Records { return &Records{catalog: c} }
+func NewRecords(c *catalog.Catalog, now clock.Clock) *Records { return &Records{catalog: c, clock: now} }
 
 // Reaches is rules.Reaches for a tenant. The caller must not change the result.
 func (r *Records) Reaches(id string) map[string]time.Duration {
@@ -73,11 +77,14 @@ func parsed(source *catalog.RuleGroup) *rules.Group {
 // reachesOfChanged returns those of the metrics whose rules some of a tenant's groups would lose to another, which may be nil.
 func (r *Records) reachesOfChanged(id string, groups []*catalog.RuleGroup, isReplaced func(*catalog.RuleGroup) bool, next *catalog.RuleGroup) map[string]time.Duration {
 	changed := map[string]time.Duration{}
+	var reaches map[string]time.Duration
 	for _, g := range groups {
 		if !isReplaced(g) || (next != nil && g.YAML.Equal(next.YAML)) {
 			continue
 		}
-		reaches := r.reachesOf(id, groups)
+		if reaches == nil {
+			reaches = r.reachesOf(id, groups)
+		}
 		for _, metric := range parsed(g).ChangedBy(parsed(next)) {
 			if reach, ok := reaches[metric]; ok {
 				changed[metric] = reach
@@ -90,7 +97,7 @@ func (r *Records) reachesOfChanged(id string, groups []*catalog.RuleGroup, isRep
 // BeforeEdit must succeed before the groups that it names are replaced by next, or with nil deleted. An empty namespace or name matches all.
 func (r *Records) BeforeEdit(ctx context.Context, id, namespace, name string, next *catalog.RuleGroup) error {
 	t, exists := r.catalog.Tenant(id)
-	if !exists || !t.MarksRecords() {
+	if !exists || !(t.MarksRecords() || t.Region.Followed) {
 		return nil
 	} else if err := r.catalog.Sync(ctx); err != nil {
 		return err
@@ -102,12 +109,19 @@ func (r *Records) BeforeEdit(ctx context.Context, id, namespace, name string, ne
 	if len(changed) == 0 {
 		return nil
 	}
-	return r.catalog.ChangeRegions(ctx, catalog.RegionChange{Recorded: map[string]map[string]time.Duration{id: changed}})
+	return r.catalog.ChangeRegions(ctx, catalog.RegionChange{Retire: &catalog.Retire{Tenant: id, At: r.clock.Now().UnixMilli(), Reaches: changed}})
 }
 
-// editedSince returns the reaches of what a tenant's groups record, if they may have been edited after a time.
-func (r *Records) editedSince(id string, at int64) map[string]time.Duration {
+// editedSince returns the reaches of what a tenant's rules record or have recorded, if they may have been edited after a time.
+func (r *Records) editedSince(t *tenant.Tenant, at int64) map[string]time.Duration {
 	const margin = time.Minute // An edit is dated before it is made, and by another node.
-	isLate := func(g *catalog.RuleGroup) bool { return g.UpdatedAt > at-margin.Milliseconds() }
-	return r.reachesOfChanged(id, r.catalog.RuleGroups(id), isLate, nil)
+	at -= margin.Milliseconds()
+	isLate := func(g *catalog.RuleGroup) bool { return g.UpdatedAt > at }
+	reaches := r.reachesOfChanged(t.ID, r.catalog.RuleGroups(t.ID), isLate, nil)
+	for _, rule := range t.Region.Retired {
+		if rule.At > at {
+			reaches[rule.Metric] = max(reaches[rule.Metric], rule.Reach)
+		}
+	}
+	return reaches
 }

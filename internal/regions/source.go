@@ -306,7 +306,7 @@ func (s *Source) Yield(ctx context.Context, body []byte) ([]byte, error) {
 	for _, y := range r.Tenants {
 		if t, ok := c.Tenant(y.Tenant); ok && t.Generation == y.Generation && t.Region.Standby {
 			answer.Partitions[t.ID] = s.partitionsOf(t)
-			if reaches := s.cfg.Records.editedSince(t.ID, y.Copied.AsOf); len(reaches) > 0 {
+			if reaches := s.cfg.Records.editedSince(t, y.Copied.AsOf); len(reaches) > 0 {
 				answer.Recorded[t.ID] = reaches
 			}
 		}

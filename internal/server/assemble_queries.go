@@ -17,7 +17,7 @@ import (
 )
 
 func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Watermarks, metadataService *metadata.Service) *query.Engine {
-	n.records = regions.NewRecords(n.catalog)
+	n.records = regions.NewRecords(n.catalog, n.time)
 	engine := query.New(query.Config{
 		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics, Network: n.network,
 		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,

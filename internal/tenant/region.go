@@ -42,6 +42,8 @@ type Region struct {
 	Followed  bool        `json:"followed,omitempty"`
 	Deleted   DeletionLog `json:"deleted,omitzero"`
 	LastEnded uint64      `json:"last_ended,omitempty"`
+	// Retired is kept while the tenant is followed, and after it has yielded.
+	Retired RetiredRules `json:"retired,omitempty"`
 }
 
 // Copied says what a copy has. Both times are 0 until it has the history.

@@ -76,6 +76,8 @@ type RegionChange struct {
 	Seen int64 `json:"seen,omitempty"`
 	// Recorded adds to the former rules of each tenant's Handover. It needs no link.
 	Recorded map[string]map[string]time.Duration `json:"recorded,omitempty"`
+	// Retire needs no link either.
+	Retire *Retire `json:"retire,omitempty"`
 
 	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, up to where
 	// deletions need not be kept for it.
@@ -90,6 +92,13 @@ type Advance struct {
 	// Joined are the tenants that are current from now on. LostAt raises that of some.
 	Joined []string         `json:"joined,omitempty"`
 	LostAt map[string]int64 `json:"lost_at,omitempty"`
+}
+
+// Retire notes how far back the rules reach that an edit is about to change or delete, by metric.
+type Retire struct {
+	Tenant  string                   `json:"tenant"`
+	At      int64                    `json:"at"`
+	Reaches map[string]time.Duration `json:"reaches"`
 }
 
 // Promote has a standby's tenant take over, or with an empty name all of them.
@@ -194,6 +203,8 @@ func (s *state) changeRegions(c RegionChange) error {
 			s.editRegion(id, func(r *tenant.Region) { r.Handover = r.Handover.WithFormer(reaches) })
 			s.measure(id)
 		}
+	case c.Retire != nil:
+		s.retire(*c.Retire)
 	case s.Link == nil || s.Link.Cluster != c.Peer:
 		return invalid("this cluster no longer follows that one")
 	case c.Mirror != nil:
@@ -217,6 +228,15 @@ func (s *state) changeRegions(c RegionChange) error {
 		return invalid("the change is empty")
 	}
 	return nil
+}
+
+func (s *state) retire(c Retire) {
+	s.editRegion(c.Tenant, func(r *tenant.Region) {
+		if r.Retired = r.Retired.With(c.At, c.Reaches); s.tenants[c.Tenant].MarksRecords() {
+			r.Handover = r.Handover.WithFormer(c.Reaches)
+		}
+	})
+	s.measure(c.Tenant)
 }
 
 // editRegion spares the decoding of settings that setTenant does, since one change may concern every tenant.
@@ -378,6 +398,7 @@ func (s *state) yield(peer uint64, all []Yield) {
 		}
 		yielded := tenant.Region{Standby: true, Term: y.Term, Peer: peer, Generation: y.Successor, Copied: y.Copied, LostAt: record.Region.LostAt}
 		yielded.Seed, yielded.Began, yielded.Handover = record.Region.Seed, y.Copied.AsOf, record.Region.Handover
+		yielded.Retired = record.Region.Retired
 		// A deletion that has not ended may have been made in some partitions.
 		own := record.followedRegion()
 		if yielded.Repeated = y.Repeated; y.Repeated != own.Deleted.End || own.LastEnded != record.Deletions.Last {
