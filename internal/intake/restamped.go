@@ -32,9 +32,13 @@ type flush struct {
 }
 
 // noteFlush comes before the storing of the builder's series.
-func (r *request) noteFlush(b *decode.Builder) {
+func (in *Intake) noteFlush(r *request, b *decode.Builder) {
 	t := r.tenant
-	if !r.Datadog || !t.Settings.DatadogHostTags || (len(t.Learned)+len(t.TagKeys.OfHosts) == 0 && !b.SignHasOtherTags) {
+	if !r.Datadog || !t.Settings.DatadogHostTags {
+		return
+	}
+	mayBeRenamed := b.SignHasOtherTags || (r.Pace == tenant.DatadogPace() && in.lacksNotes(r))
+	if len(t.Learned)+len(t.TagKeys.OfHosts) == 0 && !mayBeRenamed {
 		return
 	}
 	r.flush = flush{hosts: map[string]bool{}, oldest: b.Oldest, newest: b.Newest}
@@ -44,7 +48,7 @@ func (r *request) noteFlush(b *decode.Builder) {
 			last, r.flush.hosts[string(host)] = host, true
 		}
 	}
-	if b.SignHasOtherTags || r.isJustRenamed() {
+	if mayBeRenamed || r.isJustRenamed() {
 		r.flush.shared = r.sharedTags(b)
 	}
 	if len(r.restamped(t)) > 0 {

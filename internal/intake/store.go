@@ -45,7 +45,7 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	j.covered, j.overLimit = false, nil
 	for {
 		if !j.paused {
-			r.noteFlush(&j.builder)
+			in.noteFlush(r, &j.builder)
 		}
 		written, err := in.storePart(ctx, j, r)
 		all.add(written)

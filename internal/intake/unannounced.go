@@ -2,7 +2,6 @@ package intake
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -18,6 +17,7 @@ import (
 //
 // The request with that series looks for such a renaming, if all its series of the host share a tag that is no stamp. It notes one in
 // the catalog, so that the flush's other requests look too. As in restamped.go each reads after it is stored, so the later finds the earlier.
+// On a node that can neither make nor hear of such a note, every request of an Agent looks.
 
 // sharedTags returns the tags that all the builder's series of a host have, for the hosts for which one of them is no stamp.
 func (r *request) sharedTags(b *decode.Builder) map[string][]succession.Tag {
@@ -41,10 +41,12 @@ func (r *request) sharedTags(b *decode.Builder) map[string][]succession.Tag {
 	return shared
 }
 
+func (in *Intake) lacksNotes(r *request) bool { return r.unconfirmed || in.version().WritesV10() }
+
 // isJustRenamed reports whether some host of the flush has been seen to have new tags that it had not announced.
 func (r *request) isJustRenamed() bool {
 	for host := range r.flush.hosts {
-		if r.tenant.Learned[tenant.LearnedKey(host)].RenamedAt > r.flush.oldest-tenant.RenamingLasts.Milliseconds() {
+		if r.tenant.Learned.RenamedAt(host) > r.flush.oldest-tenant.RenamingLasts.Milliseconds() {
 			return true
 		}
 	}
@@ -63,8 +65,8 @@ func (in *Intake) endUnannounced(ctx context.Context, r *request) error {
 	for host, own := range agents {
 		if found := succession.PeriodsOfAgent(own, f.shared[host]); found != nil {
 			periods[host] = found
-			if key, at := tenant.LearnedKey(host), found[len(found)-2].Until; at > r.tenant.Learned[key].RenamedAt {
-				unnoted[key] = tenant.Learned{RenamedAt: at}
+			if at := found[len(found)-2].Until; at > r.tenant.Learned.RenamedAt(host) {
+				unnoted[tenant.LearnedKey(host)] = tenant.Learned{RenamedAt: at}
 			}
 		}
 	}
@@ -77,13 +79,13 @@ func (in *Intake) endUnannounced(ctx context.Context, r *request) error {
 	return in.endByPeriods(ctx, r, periods, nil)
 }
 
-// noteRenamed returns once the other nodes have heard. Without the catalog, the next flush ends what this one's last requests leave.
+// noteRenamed returns once the other nodes have heard.
 func (in *Intake) noteRenamed(ctx context.Context, r *request, hosts tenant.LearnedLabels) error {
-	if len(hosts) == 0 || r.unconfirmed || in.version().WritesV10() {
+	if len(hosts) == 0 || in.lacksNotes(r) {
 		return nil
 	}
 	err := in.learner.learn(ctx, r.tenant, func(ctx context.Context) error { return in.tags.Learn(ctx, r.tenant, hosts, in.now().UnixMilli()) })
-	if err != nil && !errors.Is(err, tenant.ErrLearnedFull) {
+	if err != nil {
 		return unstoredTags(err)
 	}
 	clock.Sleep(ctx, stampsSpread)

@@ -15,6 +15,14 @@ type LearnedLabels map[string]Learned
 // LearnedKey returns a host's key in LearnedLabels.
 func LearnedKey(host string) string { return "host/" + host }
 
+// AnyHostKey has the RenamedAt of the hosts that have found no room for an entry of their own.
+const AnyHostKey = "any"
+
+// RenamedAt returns the latest time at which a host's Agent may have begun to add tags that it had not announced.
+func (all LearnedLabels) RenamedAt(host string) int64 {
+	return max(all[LearnedKey(host)].RenamedAt, all[AnyHostKey].RenamedAt)
+}
+
 // Learned is what one host gets.
 type Learned struct {
 	Tags []string `json:"tags,omitempty"`

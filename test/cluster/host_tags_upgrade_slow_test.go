@@ -101,3 +101,18 @@ func (d datadogTeam) stored() []map[string]string {
 	path := "/api/v1/series?match[]=" + url.QueryEscape(`{__name__=~"queue|orders"}`)
 	return decode[struct{ Data []map[string]string }](d.t, d.settled("GET", path, "")).Data
 }
+
+// W2102: there is no note of a renaming before cluster version 11.
+func TestALatePartOfAnUnannouncedFlushDoublesNoSumDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, clustertest.LastRelease), Nodes: 1, Partitions: 4,
+		Args: func(int) []string { return []string{"--admin-token", adminToken} }})
+	d := datadogAgentAt(t, c.Nodes[0].URL, bearer(adminToken, "X-Scope-OrgID", "a")...)
+	decode[any](t, d.settled("PUT", "/admin/tenants/a", `{"datadog_host_tags": true}`))
+	restartAllWith(t, c, clustertest.Binary(t))
+	d.announce("a", "release:1")
+	d.agentFlush(time.Now().Unix(), []string{"release:1"})
+	at := time.Now().Unix() + 5
+	flushUnannounced(d, d, at)
+	require.Equal(t, "50", d.sum("queue", at), "both series count")
+}

@@ -3,13 +3,14 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // LearnLabels adds to a tenant's learned labels, or replaces some, unless that tenant has been deleted since.
-// An entry with a RenamedAt leaves the tags as they are.
+// An entry with a RenamedAt leaves the tags as they are, and if there is no room for it, is noted for any host.
 type LearnLabels struct {
 	Tenant     string               `json:"tenant"`
 	Generation uint64               `json:"generation,omitempty"`
@@ -26,15 +27,23 @@ func (s *state) learnLabels(c LearnLabels) error {
 	}
 	all := tenant.LearnedLabels{}
 	maps.Copy(all, record.Learned)
+	var renamedAt int64
 	for key, announced := range c.Labels {
 		if announced.RenamedAt != 0 {
-			announced.Tags = all[key].Tags
+			announced.Tags, renamedAt = all[key].Tags, max(renamedAt, announced.RenamedAt)
 		}
 		l := all[key].Announce(announced.Tags, c.At)
 		l.ApartFrom, l.RenamedAt = cmp.Or(l.ApartFrom, announced.ApartFrom), max(l.RenamedAt, announced.RenamedAt)
 		all[key] = l
 	}
-	return s.setLearned(c.Tenant, record, all, c.At)
+	if err := s.setLearned(c.Tenant, record, all, c.At); renamedAt == 0 || !errors.Is(err, tenant.ErrLearnedFull) {
+		return err
+	}
+	all = tenant.LearnedLabels{}
+	maps.Copy(all, record.Learned)
+	all[tenant.AnyHostKey] = tenant.Learned{UsedAt: c.At, RenamedAt: max(renamedAt, all[tenant.AnyHostKey].RenamedAt)}
+	record.Learned = all
+	return s.setTenant(c.Tenant, record)
 }
 
 func (s *state) setLearned(id string, record TenantRecord, all tenant.LearnedLabels, at int64) error {
