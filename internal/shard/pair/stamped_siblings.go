@@ -11,26 +11,12 @@ import (
 
 // stampedJunctions links the stale markers that no sibling begins with to such beginnings. It has each marker with the time of
 // the last beginning before it, and each of those beginnings with the time of a marker.
-//
-// One point cannot show that its series is stamped, but its link to a predecessor does. So each pass reaches one more series of a single scrape.
-func stampedJunctions(changing []Witness, begins map[junction]bool) (links map[junction]int64) {
-	const mostPasses = 5
-	for range mostPasses {
-		more := linkMarkers(changing, begins, links)
-		if len(more) == len(links) {
-			return more
-		}
-		links = more
-	}
-	return links
-}
-
-func linkMarkers(changing []Witness, begins map[junction]bool, known map[junction]int64) map[junction]int64 {
+func stampedJunctions(changing []Witness, begins map[junction]bool) map[junction]int64 {
 	since := map[junction]int64{}
 	for _, w := range changing {
 		for _, c := range w.changes {
 			if at := (junction{c.Sender, c.T}); c.Ends && !begins[at] {
-				if from, ok := w.earliestStamp(c, known); ok && (since[at] == 0 || from < since[at]) {
+				if from, ok := w.earliestStamp(c); ok && (since[at] == 0 || from < since[at]) {
 					since[at] = from
 				}
 			}
@@ -62,7 +48,7 @@ func linkMarkers(changing []Witness, begins map[junction]bool, known map[junctio
 
 // earliestStamp bounds the stamps of the scrape that has brought a stale marker. They are no earlier than the series' last point. If the
 // marker is in step with the points, either the server has stamped both, or the target stamps as it is scraped.
-func (w Witness) earliestStamp(marker Sighting, known map[junction]int64) (_ int64, mayBeStamped bool) {
+func (w Witness) earliestStamp(marker Sighting) (_ int64, mayBeStamped bool) {
 	var times []int64
 	for _, s := range w.Seen {
 		if s.Sender == marker.Sender && marker.T-History <= s.T && s.T <= marker.T {
@@ -71,7 +57,7 @@ func (w Witness) earliestStamp(marker Sighting, known map[junction]int64) (_ int
 	}
 	last := len(times) - 1
 	if last < 2 {
-		return times[0] + 1, last == 1 && known[junction{marker.Sender, times[0]}] != 0
+		return 0, false
 	}
 	gap := times[last] - times[last-1]
 	for i := max(2, last-usualGaps); i <= last; i++ {
