@@ -571,7 +571,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W551: a ratio paged for an SDK's gap on one of its sides](w551-a-ratio-with-a-gap-on-one-side.md)
 - [W1200: a deleted rule's records lost a promotion's mark](w1200-a-deleted-rules-records-lose-a-promotions-mark.md)
 - [W1202: a cluster that yielded left its own pages open](w1202-a-cluster-that-yields-leaves-its-pages-open.md)
-- [W2101: the records of a rule that came and went during a cut are not marked **(open)**](w2101-a-rule-that-came-and-went-during-a-cut.md)
+- [W2101: the records of a rule that came and went during a cut were not marked](w2101-a-rule-that-came-and-went-during-a-cut.md)
 
 ## Storage, backups and imports
 
@@ -1059,6 +1059,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W1103: the form for a receiver changed other routes](w1103-the-receivers-form-changed-other-routes.md)
 - [W2100: without `up`, a stamped series of one scrape can overlap its successor **(open)**](w2100-a-stamped-series-of-one-scrape.md)
 - [W2102: without the catalog, a late part of an unannounced flush doubles a sum **(open)**](w2102-a-late-part-of-an-unannounced-flush.md)
+- [W2150: a series that only a half's last scrape has seen is left out unmarked **(open)**](w2150-a-series-of-a-halfs-last-scrape.md)
 - [W2500: a panel over an HA pair is 17 times as slow once its tenant is resharded **(open)**](w2500-a-panel-of-a-resharded-pair-is-slow.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)

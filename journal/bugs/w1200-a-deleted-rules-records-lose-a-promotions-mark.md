@@ -24,7 +24,7 @@ A rule that the old cluster got while they were apart had the same fault: its re
 
 A tenant's notes have 256 KiB, or about 4,000 names. Beyond that a reach is kept for any metric, which marks too much.
 
-The old cluster does not know of the promotion until it yields. So the records of a rule that it both got and lost while they were apart are filled in unmarked ([W2101](w2101-a-rule-that-came-and-went-during-a-cut.md)).
+The old cluster does not know of the promotion until it yields. So the records of a rule that it both got and lost while they were apart were still filled in unmarked ([W2101](w2101-a-rule-that-came-and-went-during-a-cut.md)).
 
 ## The test
 

@@ -10,8 +10,31 @@ Cause: HA pairs
 
 ## Known issue
 
-If an HA pair's target has no `up` and stamps its samples, a series that is replaced after only one scrape can count beside its successor for an interval. In a rule, so can any series of a metric so large that a 32nd of it does not fit into a query's memory. No test shows it yet.
+If an HA pair's target has no `up` and stamps its samples, a series that is replaced after only one scrape can count beside its successor for about three intervals. In a rule, any series without `up` can do so for an interval, if the mere selection of its metric's series does not fit into a query's memory.
 
 ## The cause
 
-One point and a marker cannot show that the marker is out of step, so nothing links it to the successor. Linking it anyway joined different targets. For the large metric, the rule gives up if the sample lacks the scrape and a slice is too large.
+One point and a marker cannot show that the marker is out of step, so nothing links it to the successor. Linking it anyway joined different targets. For the large metric, the rule gives up if a slice of the siblings is too large.
+
+## The tests
+
+Both are in `internal/query`, and are marked as expected to fail.
+
+- `TestWithoutUpAStampedSeriesOfOneScrapeStandsBesideItsSuccessorNoLongerThanOnOneServer` has 36 histories with scrapes every 15 s. In 27 the pair shows two roles for longer than either server. The worst has 45 s against 2 s.
+- `TestARuleSeesOneRoleAmongSiblingsThatFarExceedItsMemory` counts two roles among 20,000 siblings.
+
+## What failed
+
+**Taking a series for stamped if it replaces one that is.** That is in the commit "pairs: try taking a series for stamped if its predecessor is". It passed all 36 histories. We then gave the oracle of uneven stamps a second change 15 s after the first:
+
+| Of 300 seeds | Before | With it |
+|---|---|---|
+| Two roles for longer than one server | 144 | 61 |
+| Half-seconds too many, in all | 2,199 | 620 |
+| No role at some step | 0 | 0 |
+
+But nine seeds got worse, and seven of those had been right. We did not find out why, and took it back. It also does nothing for a series of one scrape that replaces none.
+
+**Halving a slice that does not fit,** down to a 4,096th. We had guessed that a slice's points were what filled the memory. But with 4 to 12 MiB for the engine even the narrowest slice was refused, and with 16 MiB none was, also with over four times the points. So the memory seems to go to selecting all the siblings, before the slice is applied. A fix must apply the slice sooner, or fail the rule, which loses its pages.
+
+We know of no two histories for either part.

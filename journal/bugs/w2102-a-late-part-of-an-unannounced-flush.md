@@ -6,12 +6,34 @@ Harm: Wrong answers
 
 Cause: Series that have ended
 
-**This bug is open.** It is what [W600](w600-a-flush-before-its-announcement.md) has left, and was found by reading.
+**This bug is open in part.** It is what [W600](w600-a-flush-before-its-announcement.md) has left, and was found by reading.
 
 ## Known issue
 
-While the catalog is full or out of reach, or an upgrade is not finalized, a Datadog Agent that flushes new tags in several requests before announcing them can double a sum until its next flush. No test shows it yet.
+A Datadog Agent that flushes new tags in several requests before announcing them can double a sum until its next flush, if the first request reaches a node that is cut off from the catalog and a later one reaches a node that is not. The same can happen if an upgrade is finalized between the two, or during either state if a proxy removes the Agent's headers.
 
 ## The cause
 
 The request with the Agent's own series cannot note the renaming in the catalog, so the requests that come after it do not look for the series that they end.
+
+## What has been fixed
+
+| Case | Fix | Test |
+|---|---|---|
+| The catalog is full | The renaming is noted in one entry for any host, which needs no room. For ten minutes the requests of all the tenant's hosts may then look | `TestARenamingIsNotedThoughItsHostFindsNoRoom`, of the catalog alone |
+| The later request's node lacks the catalog too, as every node does without a majority | That node knows that it may have missed a note, so an Agent's request looks without one | `TestALatePartOfAnUnannouncedFlushDoublesNoSumWithoutTheCatalog` |
+| The upgrade is not finalized | The same | `TestALatePartOfAnUnannouncedFlushDoublesNoSumDuringAnUpgrade` |
+
+A request looks only if all its series of a host share a tag that is no stamp, and gets 503 if that read fails. Only an Agent's requests do so without a note, as told by their headers. A program that tags all its series alike would otherwise make a read for each write throughout an upgrade. A healthy cluster reads no more than before.
+
+## What is left
+
+A node that has the catalog cannot know that another lacked it. `TestALatePartOfAnUnannouncedFlushDoublesNoSumThoughOnlyItsNodeHasTheCatalog` is marked as expected to fail.
+
+| Option | Why not |
+|---|---|
+| Refuse the first request until it can be noted | Its node cannot tell its own cut from a lost majority, in which the Agent could not write at all |
+| Have every request look | It costs a healthy cluster reads |
+| Have the first node make the note, and look again, once it has the catalog | It leaves the sum doubled for as long as the cut lasts |
+
+A fix is possible, since the stored points have all the evidence. The note could go to the other nodes directly, or through the host's partition. That has not been built.

@@ -30,7 +30,7 @@ Our first version let such a point last five minutes from when it was shown. The
 Every point of a series with gaps of over five minutes is a beginning, and witnesses are searched for each quarter of an hour. A month's graph would take 2,880 searches for each target. So a read of more than 48 points of a slow series still does not wait,
 and shows each point at its own time. [The guarantees](../../docs/guarantees.md) say so.
 
-A series that begins in a half's last scrape before an outage, and that the speaking half never has, is not shown. If that scrape's `up` was lost, it [used to appear once the half returned](w601-a-pair-without-up-can-still-overlap.md#two-neighbours).
+A series that begins in a half's last scrape before an outage, and that the speaking half never has, is not shown. That is the open bug [W2150](w2150-a-series-of-a-halfs-last-scrape.md). If that scrape's `up` was lost, it [used to appear once the half returned](w601-a-pair-without-up-can-still-overlap.md#two-neighbours).
 
 ## The tests
 

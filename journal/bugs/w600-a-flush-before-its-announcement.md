@@ -26,7 +26,7 @@ A request reads the Agent's series only if it has that series, and all its serie
 
 The first version also passed over a host that the same request stamped with its last announcement, and took an Agent that went back after one flush for two Agents with one name. Two must now take turns twice. Until then each can end the other's twins for one flush.
 
-Before the upgrade is finalized, or while the catalog is full or out of reach, there is no note. A request that comes after the Agent's own is then mended only by the next flush ([W2102](w2102-a-late-part-of-an-unannounced-flush.md)). No real Agent was run.
+[W2102](w2102-a-late-part-of-an-unannounced-flush.md) has what happens where no note can be made. No real Agent was run.
 
 ## The tests
 

@@ -57,8 +57,8 @@ Every change of 0.1.0 and 0.2.0, the bug fixes of 0.3.0, and the longer lists of
 - Many deletions in a large partition no longer fill a node's memory (W2200).
 - Without a readable `up`, a change of label in an HA pair no longer counts twice in a rule over a very large metric, beside a lost block, or for a target that stamps its samples. One replica's failed scrape no longer hides such a target's series (W601).
 - After a promotion, `follow` can give the old cluster's new address, so that it yields (W2400). `deploy/haproxy.cfg` no longer fails requests in a rolling restart (W2401). A node logs an `--external-url` that has never answered (W2402).
-- Sums no longer count a series twice when a Datadog Agent flushes with new tags before it has announced them (W600).
-- A standby no longer misses deletions after the cluster that it follows has gone back (W1201), and what a rule recorded from a promotion's gap stays marked when the rule is edited or deleted (W1200).
+- Sums no longer count a series twice when a Datadog Agent flushes with new tags before it has announced them (W600), also while the catalog is full or has no majority, or an upgrade is not finalized (W2102, in part).
+- A standby no longer misses deletions after the cluster that it follows has gone back (W1201), and what a rule recorded from a promotion's gap stays marked when the rule is edited or deleted (W1200), also at the old cluster during the cut (W2101).
 - Alerts wait for the retries of gRPC requests that a busy node had not yet read when their connection was reset (W1000).
 - Instant queries and rules now see a slow series that only one server of an HA pair sends with a target's labels, and a refreshed panel of it agrees with a new one (W500).
 - A host that is a source by itself no longer pages for being the first to miss a write when most tenants are cut off (W150).
