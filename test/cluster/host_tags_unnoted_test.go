@@ -23,6 +23,8 @@ func flushUnannounced(first, second datadogTeam, at int64) {
 
 // beginAgentAndCutCatalog returns the time of the next flush. The node that is cut off refuses its renaming until its lease has run out.
 func beginAgentAndCutCatalog(healthy, cut datadogTeam) (next int64) {
+	// The first series with two values for a key needs the catalog, and the renamed ones will have two.
+	healthy.send("/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "m", "tags": ["release:0", "release:1"], "points": [[%d, 1]]}]}`, time.Now().Unix()))
 	healthy.announce("a", "release:1")
 	healthy.agentFlush(time.Now().Unix(), []string{"release:1"})
 	require.Equal(cut.t, 2, call("POST", cut.url+"/admin/faults", `{"cut_catalog": true, "seconds": 600}`).status/100)
