@@ -24,7 +24,9 @@ The request with the Agent's own series cannot note the renaming in the catalog,
 | The later request's node lacks the catalog too, as every node does without a majority | That node knows that it may have missed a note, so an Agent's request looks without one | `TestALatePartOfAnUnannouncedFlushDoublesNoSumWithoutTheCatalog` |
 | The upgrade is not finalized | The same | `TestALatePartOfAnUnannouncedFlushDoublesNoSumDuringAnUpgrade` |
 
-A request looks only if all its series of a host share a tag that is no stamp, and gets 503 if that read fails. Only an Agent's requests do so without a note, as told by their headers. A program that tags all its series alike would otherwise make a read for each write throughout an upgrade. A healthy cluster reads no more than before.
+A request looks only if all its series of a host share a tag that is no stamp, and gets 503 if that read fails. Only an Agent's requests do so without a note, as told by their headers. A program that tags all its series alike would otherwise make a read for each write throughout an upgrade. A healthy cluster reads no more than before. The cost during an upgrade or an outage was not measured.
+
+Our first test without the catalog got only 503, before the fix too. Its renamed series were the tenant's first with two values for a key, and such a request waits for the catalog.
 
 ## What is left
 

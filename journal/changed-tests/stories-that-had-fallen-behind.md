@@ -10,7 +10,7 @@ Date: 2027-01-10. Status: current.
 | `team` | 2xx for one series that is written by three protocols at random. Since 0.5 [that is two senders](../../docs/sending.md#senders-that-would-share-a-series), and the third switch in five minutes gets 400 | The protocol changes every 160 s, and the seed picks the first. A run has fewer switches, and every other demand is the same |
 | `guards` | It stopped at the scope `usage`, which it did not know. Then it required 8 missing partitions, also with `--narrow` | It tries that scope's routes like all others. The missing partitions must be exactly the tenant's, which is stricter |
 | `bad-entry` | It stopped, since it garbled only write entries of kind 1 | It also garbles kind 20, which version 11 writes |
-| `downsampled-apart` | It stopped, since it waited for an estimate, which is now given only on request | Its wait asks for one, as that of `downsampled` does. No claim has changed. It has not been run since |
+| `downsampled-apart` | It stopped, since it waited for an estimate, which is now given only on request | Its wait asks for one, as that of `downsampled` does. No claim has changed |
 
 The bound on usage now passes over a tenant that sends Datadog's requests, whose points the record does not count. Only the new story `standby` has both.
 The new `restore-live` met the first row too. For one run it made no reads in the 30 s after the loss, and it makes them again.
@@ -25,6 +25,7 @@ The new `restore-live` met the first row too. For one run it made no reads in th
 | `team` | **Weaker.** A run had one protocol at a time, so a fault met only that one, and a short run never had the third. Now each pod keeps to one protocol, and every step writes all three, so no series has two writers. One run held: `team --narrow --seconds 80`, with seed 751001 |
 | `guards` | Stricter, by reading. The partitions that it expects come from the cluster's own word |
 | `bad-entry` | As strict, by reading. It still stops if it has garbled nothing, and requires the replica to say that it cannot apply an entry |
+| `downsampled-apart` | **As strict,** by another reader, who did not write it either. Its step of 1,700 s is no whole hour, so [unasked](../../docs/storage.md#downsampling) it can never get hourly points. The wait still needs them in both tenants within 300 s. One run held, with all 46 claims: `downsampled-apart --narrow`, with seed 412117, which had stopped |
 | The bound on usage | Agreed, by reading. The record has no count to compare with. Such a tenant's totals must still never go down |
 
 Another reader checked the two mends, by reading. **Both are stricter.** The judge's new condition is the old one and one more, so it excuses no read that it did not before. `team` writes each pod at each step as it did, and every protocol's request still has the series that must be dropped.
