@@ -32,7 +32,9 @@ type knownRules struct {
 }
 
 // NewRecords returns those of a catalog's tenants.
-func NewRecords(c *catalog.Catalog, now clock.Clock) *Records { return &Records{catalog: c, clock: now} }
+func NewRecords(c *catalog.Catalog, now clock.Clock) *Records {
+	return &Records{catalog: c, clock: now}
+}
 
 // Reaches is rules.Reaches for a tenant. The caller must not change the result.
 func (r *Records) Reaches(id string) map[string]time.Duration {
