@@ -25,7 +25,7 @@ Both are in `internal/query`, and are marked as expected to fail.
 
 ## What failed
 
-**Taking a series for stamped if it replaces one that is.** That is in the commit "pairs: try taking a series for stamped if its predecessor is". It passed all 36 histories. We then gave the oracle of uneven stamps a second change 15 s after the first:
+**Taking a series for stamped if it replaces one that is.** That is in commit 728deb3c. It passed all 36 histories. We then gave the oracle of uneven stamps a second change 15 s after the first:
 
 | Of 300 seeds | Before | With it |
 |---|---|---|
