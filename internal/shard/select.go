@@ -171,7 +171,12 @@ func (f *finder) addFromDisk(s diskindex.Series, part int) error {
 func (f *selected) sortByKey(series []int32) {
 	const piles, topShift = 256, 56
 	byKey := func(a, b int32) int { return cmp.Compare(f.incarnations[a].key, f.incarnations[b].key) }
-	if slices.IsSortedFunc(series, byKey) {
+	sorted := min(1, len(series))
+	for sorted < len(series) && byKey(series[sorted-1], series[sorted]) <= 0 {
+		sorted++
+	}
+	if 2*sorted >= len(series) {
+		f.mergeRest(series, sorted)
 		return
 	}
 	if len(series) <= piles {
@@ -194,6 +199,22 @@ func (f *selected) sortByKey(series []int32) {
 	for _, end := range next[:piles] {
 		slices.SortFunc(series[start:end], byKey)
 		start = end
+	}
+}
+
+// mergeRest is sortByKey for series of which the first so many are in order, as those in memory are before those that have ended.
+func (f *selected) mergeRest(series []int32, sorted int) {
+	if sorted == len(series) {
+		return
+	}
+	rest := slices.Clone(series[sorted:])
+	f.sortByKey(rest)
+	for at := len(series) - 1; len(rest) > 0; at-- {
+		if last := rest[len(rest)-1]; sorted == 0 || f.incarnations[series[sorted-1]].key <= f.incarnations[last].key {
+			series[at], rest = last, rest[:len(rest)-1]
+		} else {
+			series[at], sorted = series[sorted-1], sorted-1
+		}
 	}
 }
 
