@@ -147,14 +147,16 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, 
 	if len(o.Waits) == 0 {
 		return nil
 	}
-	since := slices.MinFunc(o.Waits, func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }).Since
+	bySince := func(a, b watermark.Wait) int { return cmp.Compare(a.Since, b.Since) }
+	since, latest := slices.MinFunc(o.Waits, bySince).Since, slices.MaxFunc(o.Waits, bySince).Since
 	add := func(route string, due, all []string) {
 		startsAt := since + tooLong.Milliseconds()
 		if len(due) > 0 {
 			startsAt = since + urgentNoticeAfter(o.Horizon)
 		}
 		if startsAt <= now {
-			notice := notify.Alert{Labels: noticeLabels(route, ""), StartsAt: startsAt, Annotations: describeSilence(o.Waits, due, all)}
+			// A notice that begins now tells of all who are silent, and laterNotices knows that by its start.
+			notice := notify.Alert{Labels: noticeLabels(route, ""), StartsAt: max(startsAt, latest), Annotations: describeSilence(o.Waits, due, all)}
 			alerts = append(append(alerts, notice), laterNotices(notice, route, o.Waits, startsAt-since, open, now)...)
 		}
 	}

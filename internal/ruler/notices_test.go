@@ -195,6 +195,17 @@ func TestASecondSilentSourcePagesAnewAndOnce(t *testing.T) {
 	})
 }
 
+// The source eu is silent from 100 s, and ap from 500 s. The rule would fire from about 520 s (W2800).
+func TestANoticeThatBeginsLateIsNotRepeatedForTheSendersThatItNames(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withASilentSource(t, `{alert: Long, expr: 'absent_over_time(load{host="b"}[7m])', labels: {severity: page}}`)
+		require.NotContains(t, w.runTo(500), `tidemark_alert="Long"`)
+		w.fail("second source", true)
+		require.Regexp(t, silentAlert+`{severity="page", tidemark_alert="Long"} fires .*source="ap, eu"`, w.runTo(570))
+		assert.Empty(t, w.runTo(1000))
+	})
+}
+
 // The silent host breaches from 150 s to 170 s. The other does from 300 s, which no late point can undo.
 func TestASpellThatAnInevitablePageHasOvertakenIsReportedAndLeavesThatFiring(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
