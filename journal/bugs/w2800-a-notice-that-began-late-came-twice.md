@@ -21,12 +21,12 @@ To remember when each notice was first sent would need a new field in the partit
 
 ## The test also counts a notice that is promised
 
-The test allows each tenant one notice for the outage. That dates from before 41a47b5b gave [each rule that would fire](../../docs/on-call.md#tidemarksourcesilent) its own.
+The test allowed each tenant one notice for the outage. That dates from before 41a47b5b gave [each rule that would fire](../../docs/on-call.md#tidemarksourcesilent) its own.
 The first tenant's outage is its second cut, so its wait lasts through the return. Both `Silent` and `Hot` would then fire and are withheld, and each may get a notice.
 
-The test tells notices apart by their start, and not by their labels. So it passed with two whenever they had the same millisecond, or one had that of the first death's notice.
+The test told notices apart by their start, and not by their labels. So it passed with two whenever they had the same millisecond, or one had that of the first death's notice.
 
-With the fix the test failed in 11 runs of 24, since fewer starts coincide. Each of the 24 had the notice for `Hot`, and none had two for one rule after the outage began.
+With the fix the test failed in 11 runs of 24, since fewer starts coincide. Each of the 24 had the notice for `Hot`, and none had two for one rule after the outage began. [It now allows one for each rule.](../changed-tests/notices-while-the-balancer-is-down.md#one-for-each-rule)
 
 ## The tests
 

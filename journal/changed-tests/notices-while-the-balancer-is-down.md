@@ -14,3 +14,12 @@ Without `--external-url` the second test then failed in five runs of six, with a
 That was fixed in `watermark` (3adf843e).
 
 Second reading: agreed. The notice is true, and is allowed only once for each tenant and only after the fault. The tenants' own pages are still matched exactly. The dead tenant's page while it is dead is no longer promised before its patience, and `TestATenantThatHasDiedIsNoticedAndPagesAfterItsPatience` demands it then.
+
+## One for each rule
+
+Since 41a47b5b each rule that would fire gets its own notice, as the manual promises. The allowance was still one for each tenant, and the test passed with two only when they had the same start, since it ignored their labels. It failed in 2 runs of 24 at 62e58808, and then in CI.
+Tracing that also found a true duplicate, [W2800](../bugs/w2800-a-notice-that-began-late-came-twice.md). With that fixed, the old test failed in 11 runs of 24.
+
+Both tests now allow one notice for each of a tenant's two rules, and tell notices apart by their labels and their start. Faults, loads and times are unchanged. The new test passed 23 runs of 23.
+
+Second reading, by someone who wrote neither the change nor the fix: agreed. It allows one notice more for each tenant, and that is the promised one, since every tenant breaches `Hot` during the outage. It is stricter in two ways: a second notice for one rule fails even if it has the first one's start, and so does a notice that names no rule. The tenants' own pages are still matched exactly.

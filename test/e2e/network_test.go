@@ -52,7 +52,7 @@ type customers struct {
 	mu     sync.Mutex
 	delays map[string][]time.Duration // by "TENANT ALERT", one for each time that it has begun to fire
 	seen   map[string]bool
-	// excused counts, by tenant, the silences that may yet bring one TidemarkSourceSilent each. Any more are pages.
+	// excused counts, by "TENANT RULE", the silences that may yet bring one TidemarkSourceSilent each. Any more are pages.
 	excused map[string]int
 }
 
@@ -147,10 +147,10 @@ func (c *customers) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	defer c.mu.Unlock()
 	for _, a := range alerts {
 		name := a.Labels["tenant"] + " " + a.Labels["alertname"]
-		if spell := name + a.StartsAt.String(); !c.seen[spell] && !slices.Contains([]string{"TidemarkAlertsDelayed", "Always"}, a.Labels["alertname"]) {
+		if spell := fmt.Sprint(a.Labels, a.StartsAt); !c.seen[spell] && !slices.Contains([]string{"TidemarkAlertsDelayed", "Always"}, a.Labels["alertname"]) {
 			c.seen[spell] = true
-			if tenant := a.Labels["tenant"]; a.Labels["alertname"] == "TidemarkSourceSilent" && c.excused[tenant] > 0 {
-				c.excused[tenant]--
+			if rule := a.Labels["tenant"] + " " + a.Labels["tidemark_alert"]; a.Labels["alertname"] == "TidemarkSourceSilent" && c.excused[rule] > 0 {
+				c.excused[rule]--
 				continue
 			}
 			c.delays[name] = append(c.delays[name], time.Since(a.StartsAt).Round(time.Second/10))
@@ -158,12 +158,12 @@ func (c *customers) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// silence stops the load balancer. Each of the tenants may be told once that its senders are silent.
+// silence stops the load balancer. Each of the tenants may be told once for each rule that its senders are silent.
 func (c *customers) silence(tenants ...string) {
 	c.mu.Lock()
 	c.excused = map[string]int{}
 	for _, tenant := range tenants {
-		c.excused[tenant] = 1
+		c.excused[tenant+" Hot"], c.excused[tenant+" Silent"] = 1, 1
 	}
 	c.mu.Unlock()
 	c.stopHAProxy()
