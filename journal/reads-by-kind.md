@@ -1,6 +1,6 @@
 # Which kinds of query still lose to the peer?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but the cause that it gives for a million series [has been replaced](reads-of-a-narrow-tenant.md).
 
 **Problem.** [The wide benchmark](read-benchmark.md) had not been run on all its sets since 9bd76629, and selecting series was 5% of all cores [at full size](where-the-time-goes-again.md).
 
