@@ -188,7 +188,8 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A recovery is a state with an end](open-recoveries.md) | current |
 | 2027-01-10 | [How does an overload end by itself, and a slow machine slow nobody else?](overloads-that-end.md) | partly replaced |
 | 2027-01-10 | [How does the loss of one node cost its bystanders nothing?](reading-ahead.md) | partly replaced |
-| 2027-01-10 | [Which kinds of query still lose to the peer?](reads-by-kind.md) | current |
+| 2027-01-10 | [Which kinds of query still lose to the peer?](reads-by-kind.md) | partly replaced |
+| 2027-01-10 | [Why are a narrow tenant's large panels slower, and what do reads cost at full size?](reads-of-a-narrow-tenant.md) | current |
 | 2027-01-10 | [A standby cluster that can take over](regions.md) | current |
 | 2027-01-10 | [Connections that wait](resting-connections.md) | current |
 | 2027-01-10 | [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md) | current |

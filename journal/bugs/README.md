@@ -572,7 +572,6 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W1200: a deleted rule's records lost a promotion's mark](w1200-a-deleted-rules-records-lose-a-promotions-mark.md)
 - [W1202: a cluster that yielded left its own pages open](w1202-a-cluster-that-yields-leaves-its-pages-open.md)
 - [W2101: the records of a rule that came and went during a cut were not marked](w2101-a-rule-that-came-and-went-during-a-cut.md)
-- [W2101: the records of a rule that came and went during a cut are not marked **(open)**](w2101-a-rule-that-came-and-went-during-a-cut.md)
 - [W2800: a notice that began late came twice for the same senders](w2800-a-notice-that-began-late-came-twice.md)
 
 ## Storage, backups and imports
