@@ -2,6 +2,8 @@
 
 Date: 2027-01-10. Kind: record. Status: current.
 
+**The answer.** Both fleets now keep every promise through the loss of a zone, and their senders keep up. Dashboards miss their targets: [145 ms in health and 219 with a zone dark](#half-an-hour-through-every-fault), against 100 and 200, and [150 and 405](#the-irregular-fleet-with-less-to-do) with the irregular fleet. [Twice the load](#twice-harborlight-does-not-hold) is stored, but not served.
+
 **The questions, written before the machines were borrowed.** [The last runs](twice-harborlight.md) left two.
 
 1. The irregular fleet with real rules, TLS and tokens takes 17 cores and 80 GiB more than the regular one, and overloads 16 nodes. Which functions take them? We did not keep those runs' profiles, and a small local run has neither the large tenants nor a network.
@@ -56,7 +58,7 @@ A first try with 24 requests each could not keep up with the present, and we sto
 **The question, written before the machines were borrowed again.** Slow handshakes no longer hold all tenants, early passes give way on a full node, a slow node can shed with a zone dark, and decoding and scans are cheaper. Do 16 nodes now carry the irregular fleet with real rules, TLS and tokens? None of those four has been seen on a node that its host starves.
 
 **They do.** This is one run of 37e86f13. Senders stayed within 29 s, where they had fallen 116 and 121 s behind. **Dashboards with a zone dark still miss their target, at 405 ms.**
-None of 856,418 answers was wrong, and that includes the audits of recorded series, which now keep behind their groups. All 1,190 true pages came and no false one, and the audit found every point.
+None of 856,418 answers was wrong, and that includes the audits of recorded series, which now keep behind their groups. A second reader then found that this audit let a group pass that had stopped altogether. That is mended, but was so in this run. All 1,190 true pages came and no false one, and the audit found every point.
 
 | | Health | Zone dark | It returns |
 |---|---|---|---|
@@ -89,3 +91,55 @@ Two things are as they were. All windows stand for 100 s when the zone goes, and
 ## Half an hour, through every fault
 
 **The question, written before the run.** No run has lasted half an hour, had a full hour of history, or played the brief's three failures since tenants became narrow. Does the regular fleet's whole table hold on the final design?
+
+This is one run of b725ecfe, built with the fault endpoint, on the machines of the run before. History grew from 35 minutes to over an hour. Three minutes of recovery followed each fault.
+**Of 2,844,608 answers none was wrong. All 1,183 true pages came and no false one, and the audit of one metric in each tenant found every point.**
+
+| | Fill | Health | Burst | Stalled partition | Frozen node | One killed | Zone dark | It returns |
+|---|---|---|---|---|---|---|---|---|
+| Seconds | 259 | 370 | 60 | 90 | 30 | 120 | 180 | 190 |
+| **Cores of the nodes**; the limit is 6.4, and 19 in the fill | 67 | **50** | 52 | 51 | 51 | 48 | 42 | 53 |
+| GiB | 121 | **121** | 120 | 123 | 118 | 124 | 108, on 16 | 144 |
+| **Half, 90%, the last** | | | | | | | | |
+| The load's machines: filled, or within 10 s | 192, 232, 259 | 0, 0, 320 | 0, 0, 0 | never | 20, 20, 20 | 10, 10, 10 | 20, 20, 20 | 0, 0, 0 |
+| Nodes: 99% of dashboards within 200 ms | | 0, 340, 350 | 0, 20, never | never | 0, 0, 0 | 0, 20, 100 | 170, never, never | 0, 110, 160 |
+| Nodes: 99% of windows within 30 s | | 0, 350, 350 | 0, 0, 40 | 0, 0, 0 | never | 110, 110, 110 | 110, 110, 110 | 100, 100, 110 |
+| **Typical, and the slowest 1%** | | | | | | | | |
+| Dashboards, ms; in a node's fault from 10 s on | | 17, **145** | 15, 131 | 14, marked | 17, 121 | 16, **180** | 25, **219** | 17, 150 |
+| The largest tenant's, over the whole phase | | 29, 176 | 27, 191 | marked | 36, 191 | 30, 191 | 59, 374 | 31, 195 |
+| Writes, ms | | 128, 313 | 126, 319 | 128, 20,400 | 128, 278 | 126, 353 | 145, 664 | 126, 313 |
+| Delay of windows, s | | 17, 18 | 17, 19 | 17, 211 | 98, 139 | 49, 108 | 47, 199 | 18, 110 |
+| Pages about values: typical and worst, s | | 35, 48 | 33, 45 | 32, 61 | 25, 42 | 32, 45 | 29, 46 | 33, 45 |
+| Pages about dead hosts | | 74, 94 | 74, 92 | 77, 151 | | 85, 98 | 224, 258 | 74, 92 |
+| Senders behind at most, s | | 20 | 3 | 92 | 18 | 12 | 19 | 5 |
+| **The live machines' time, %** | | | | | | | | |
+| Computing | 32 | 22 | 22 | 22 | 27 | 22 | 28 | 23 |
+| Sending: the nodes' calls and HTTP | 4 | 4 | 5 | 5 | 1 | 5 | 5 | 5 |
+| Interrupts and other programs, the tunnel among them | 12 | 13 | 13 | 14 | 14 | 14 | 14 | 13 |
+| Waiting for the disk | 1.5 | 0.7 | 0.7 | 0.7 | 0.7 | 0.7 | 0.5 | 0.8 |
+| Withheld by the hosts | 13 | 15 | 14 | 12 | 12 | 13 | 13 | 15 |
+| Idle | 39 | 45 | 45 | 48 | 46 | 46 | 40 | 44 |
+
+| The target | |
+|---|---|
+| Health: dashboards under 100 ms | **Missed:** 145 |
+| The largest tenant's under 200, writes under 500, windows within 30 s, 55 cores | Met |
+| 110 GiB | **Missed:** 121. The runs with a third as much history had 96 and 103 |
+| One killed: under 200 ms throughout, and windows as before within 2 minutes | Windows took 110 s. The phase had 176 ms, but **three of its twelve stretches of 10 s had 207 to 405** |
+| A zone dark: under 200 ms from 10 s on | **Missed:** 219, and from 110 to 430 by stretches |
+| Senders under 30 s behind, and all as before within 3 minutes of its return | Met: 19 s, and windows after 100 to 110 s |
+| The brief's three failures: neighbours within 1.5 times health | Met: 0.9 times in the burst, and 0.8 with the frozen node. With the stalled partition it was 97 ms, on the ten load machines that were no limit themselves |
+
+The stalled partition was one of the largest tenant's, so its answers were marked and its senders waited. They had caught up a minute after its end.
+
+## What stands in the way
+
+**In health, the tail is mostly not in the nodes.** The slowest 1% of dashboards spent 409 of their 525 ms before or after a node had them, since the load's machines are starved at times too. One of the twelve had a p99 of 1,724 ms. But the best had 105, so we would miss 100 without it as well.
+A typical dashboard spends 1.2 of its 17 ms scanning and evaluating. The rest is three round trips on a network whose packets need a core of a machine that its host has put aside.
+
+**With a zone dark, the slowest 1% waited 156 of their 321 ms for majorities,** with the machines 40% idle. So [that finding](harborlight-with-narrow-tenants.md#why-the-last-were-last) stands: each read needs both replicas that are left, and only a lease would spare it the starved one.
+The figure was 374 ms a run earlier. Slow nodes can now shed leaders in that state, but the hosts differ too, and we have no run that separates the two.
+
+**The nodes use 7.8 times the limit.** Writes take 12.5 cores, queries 11.6, calls between nodes and HTTP 8.1, replication 3.5, storage 3.1, heartbeats and the survey 2.7, and the collector 2.3. No one of them would bring it within twice the limit.
+
+One node led 54 of its 71 partitions for some minutes in health, while its peers were slow. That is within the bound only if it is the preferred leader of 36, which we did not check.
