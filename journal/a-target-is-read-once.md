@@ -102,3 +102,14 @@ So most of it is the garbage that [a busy node lets gather](the-cost-after-narro
 - **Letting go of a request's series again after a leader has asked for labels** could decode a relay's request once for each partition. It was not tried.
 - **Shapes** were not built. What they could still save is the decoding and hashing above, about 3% of the cores.
 - Only remote write 1.0 numbers origins. The other formats already check a resource's or a line's labels once, but their hashing and survey would gain as much.
+
+## A second reader's tests
+
+A tester who wrote none of this found no fault.
+
+- **The shortcut against the general decoder:** 708,616 random bodies, three in four with damaged bytes, of which about half decoded. Each had 0 to 300 bytes between its end and a page that cannot be read. Limits, parts, a filter and nine replica labels varied. Series and IDs were the same. `FuzzShortcutsOfTargets` ran for 150 s, and `FuzzShortLabels` for 40.
+- **No test saw the assembly read too far.** We added a load beyond the window, and `FuzzShortLabels` still passed. `TestShortLabelsTouchNothingBeyondTheWindow` now crashes on it.
+- **An upgrade doubles no series.** A node of 9bd76629, and one of 62e58808, was killed halfway through a load with pairs and odd labels, and went on with this code. Each ended with the same 379 series and answers as a node that stayed at 62e58808.
+- **The late workspace and the survey's memory** showed no race in [the runs of raced nodes](reads-of-a-narrow-tenant.md#a-second-readers-tests).
+
+Series budgets were only read: they act on IDs, after decoding. Nothing ran on arm64.

@@ -113,3 +113,21 @@ One node with one replica makes no calls, so this is not [the 0.50 of six nodes]
 | An instant selector over a pair with its own timestamps | 0.4 | Not traced |
 | A query that selects nothing | 0.3 ms against 0.2 | A fifth of it is allocation. Nothing else stands out |
 | [A pair across a resharding](bugs/w2500-a-panel-of-a-resharded-pair-is-slow.md) | 17 times as slow | An hour of both halves goes to the coordinator |
+
+## A second reader's tests
+
+A tester who wrote none of this found no fault.
+
+**Old beside new.** A node of 62e58808 and one of this code took the same random writes: late, repeated and conflicting samples, stale markers, NaN and both zeros, native histograms with resets, and pairs. Four of six runs also had deletions, and three sealed blocks every 5 to 20 s. One had 70,000 more series of one target, with a raced node that was queried during the writes.
+**All 30,500 answers had the same bits,** and about four in five had rows. A build that prints from seven of the new functions showed that the load reaches them. At first it missed `irate` from columns, which needs a sum around it, so the sixth run has that.
+Both nodes must start from copies of one folder. With seeds of their own they prefer different halves of a pair, and 1,718 of 6,000 answers differed.
+
+**Against Prometheus's engine,** `tidemark-lab reads --seed 77123 --scale 0.3 --rounds 0` had 915 queries, and none wrong or refused.
+
+**Three raced nodes** reported no race, in two runs on three cores:
+
+    tidemark-lab verify --seed 77124 --duration 90s --panels --delete --pairs --varied --block-duration 15s --faults none --partitions 4
+
+The first **broke promise 2**, 309 times, all `not-visible`. The ten that it logged were answers that came late or never. That began ten seconds after we had started four more servers on the same cores. Alone it kept every promise, though its slowest answer took 7.8 s. Without the race detector that took 50 ms, and 70 with 62e58808 beside it.
+
+Blocks in a bucket, downsampled reads and deltas were only read, not run.

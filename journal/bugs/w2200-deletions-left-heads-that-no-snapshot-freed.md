@@ -17,3 +17,8 @@ What asks for a snapshot is `Shard.Unsaved`, which left out the table and each s
 All of a head counts as unsaved once it is no longer written, whatever has ended it. The same run then peaked at 336 MiB. `TestTheHeadsThatDeletionsLeaveBehindAskForASnapshot` compares `Unsaved` with the memory of the heads. It was 0 before.
 
 The hourly cut now counts too. It may bring a partition's next snapshot forward, which then frees the head that would have lain beside the new one for some minutes.
+
+## Does the hourly cut now bring a storm of snapshots?
+
+No. Each partition is cut at its own time of the hour, and a cut brings at most one snapshot forward. We counted those of 24 nodes at full size, in the whole minutes after the fill and with about 26 cuts a minute. Their schedule asks for 307 a minute.
+Without the fix (efd4cba6) there were 221 to 346, and once 468. With it (69e76bfe) there were 232 to 286, and peaks of 481 and 592. In both runs the peaks came five minutes after the fill's last snapshots, or ten, so we take them for its echo. A zone was dark for part of each run. A node that is short of memory was not tried.
