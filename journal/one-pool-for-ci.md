@@ -40,7 +40,10 @@ All on 32 cores, with the libraries already compiled.
 | 375ddd35 | Another machine | 937 | One seed of a ruler's test, by chance: [V1000](bugs/v1000-a-resolved-page-was-repeated-as-firing.md) |
 | 0571d6ba | Shared with other work | 1,411 | Seven tests. Five were four bugs of the product, since fixed. Two are [V1001](bugs/v1001-two-writes-stalled-in-a-crowded-ci.md) |
 | ab0b15be | To itself, on a slow host | 1,695 | Passed. `make check-cost` then took 4.75 cores for 9bd76629, which had taken 2.3 on the host of the runs of 870 s |
+| fd2f5d0a | To itself | 1,363 | Passed |
+| 51e0487b | Shared with other work at idle priority | 1,285 | One test, which [counted a promised notice as false](changed-tests/notices-while-the-balancer-is-down.md#one-for-each-rule). Tracing it found a true duplicate too |
+| 0c3ceae7 | To itself, but for its first two minutes | 1,195 | A stale list of the journal's pages, and a test without its row in the table of costs. All else passed |
 
-In that last run the raced `TestFleets` took about 24 minutes, and the pool stops a test at 30. Split it further before it grows.
+In the run of ab0b15be the raced `TestFleets` took about 24 minutes, and the pool stops a test at 30. Split it further before it grows.
 
 In the runs of 870 s the pool used 20,000 processor seconds and the work underneath 6,700, which is 840 s of all 32 cores. So only cheaper tests can shorten it much further.
