@@ -78,9 +78,44 @@ That is [the price of narrow tenants](narrow-tenants.md): one node reads what se
 
 One node of VictoriaMetrics, with one copy, took more cores and memory than six of ours with three. It took a fifth to a quarter of our disk for each copy, and so less than a tenth in all.
 
+### The last series: 8741c36c
+
+The manual's table is this series, with the first version's column from the one above. It has the later work on scans and selections (9901e906), which was meant to win back some of the largest panel. A few fixes came after it and are in no run. One of them, 0ffa17ff, is on the path of queries.
+No run of Tidemark had a wrong answer, a false or missed page, a skipped window or a refused write, of 5,283 to 5,459 answers and 94 or 95 pages.
+
+    8741c36c, seed 4501
+      steal=0.02 fill=25.1 cores=2.66 GiB=6.12 q=3.4/51.5/189.9 bad=0+0of1926 host=5.7 largest=105.5/189.9/189.9 w=44/75.4/99 eval=16.6 B=5.58
+      killed: cores=2.4 q=3.6/46.4/138.3 bad=0+0of1004 w=44.9/76.8/98.7 after=51.3,78.8 window=106.1 unanswered=298 delay=33.2/125.5
+    9bd76629, seed 4501
+      steal=0.03 fill=28.4 cores=3.6 GiB=7.35 q=4/37.2/83.2 bad=0+0of1926 host=7.4 largest=40.7/46.2/46.2 w=47.9/83.6/106.7 eval=16.7 B=5.46
+      killed: cores=3.16 q=3.8/36.1/120.7 bad=0+0of1005 w=48.8/85.6/168.9 after=38.5,86.6 window=105.3 unanswered=374 delay=28.9/133.9
+    VictoriaMetrics, seed 4501
+      steal=0.27 fill=11.4 cores=5.65 GiB=10.01 q=5.4/293.7/1153.4 bad=0+0of3226 host=27.7 largest=501.5/935.2/935.2 w=0.8/12.2/93.2 eval=59.8 B=1.5 delay=60.8/82.5
+    8741c36c, seed 4502
+      steal=3.38 fill=18.5 cores=3.53 GiB=6.14 q=5/96.5/669.7 bad=0+0of1926 host=28.2 largest=125.4/669.7/669.7 w=52.9/117.1/416.9 eval=16.7 B=5.73
+      killed: cores=2.42 q=3.6/68.6/218.8 bad=0+0of984 w=45.8/82.9/134.6 after=33.1,85.3 window=106.4 unanswered=40 delay=31.3/128.7
+    9bd76629, seed 4502
+      steal=2.29 fill=18.7 cores=4.23 GiB=7.36 q=5.1/44.8/132 bad=0+0of1926 host=13.4 largest=53.7/132/132 w=52.4/94.6/141.1 eval=16.6 B=5.44
+      killed: cores=3.71 q=5/43.6/115 bad=0+0of985 w=52.7/91.1/147.3 after=27.3,88.4 window=105.2 unanswered=392 delay=28.4/126.8
+    VictoriaMetrics, seed 4502
+      steal=0.43 fill=10.7 cores=4.35 GiB=10.19 q=4.5/257.9/575.2 bad=0+0of3228 host=14.4 largest=464.6/575.2/575.2 w=0.7/8.8/48.8 eval=59.7 B=1.18 delay=64.7/86.7
+    8741c36c, seed 4503
+      steal=0.06 fill=29.8 cores=2.66 GiB=6.06 q=3.3/34.3/144.7 bad=0+0of2115 host=6 largest=108.8/144.7/144.7 w=44.1/75.1/110.2 eval=16.7 B=5.6
+      killed: cores=2.16 q=3.3/34.7/112.4 bad=0+0of1024 w=44.5/75.9/108.5 after=43.2,77.1 window=106.4 unanswered=334 delay=29.2/130.2
+    9bd76629, seed 4503
+      steal=0.23 fill=25.1 cores=3.43 GiB=7.39 q=3.7/29.3/89.7 bad=0+0of2115 host=7.1 largest=40.6/89.7/89.7 w=46.9/81.5/101.3 eval=16.7 B=5.48
+      killed: cores=3.07 q=4/29.3/61.3 bad=0+0of1024 w=49.9/86.2/155.5 after=28.6,87.2 window=105.2 unanswered=477 delay=30.3/134.4
+    VictoriaMetrics, seed 4503
+      steal=0.03 fill=11.4 cores=4.51 GiB=9.9 q=4.7/225.1/557.3 bad=0+0of3436 host=17.2 largest=470.1/557.3/557.3 w=0.7/9.9/38.5 eval=59.7 B=1.16 delay=62.5/80.9
+
+**The largest panel did not gain here, and dashboards' p99 was worse than 9bd76629's in all three rounds,** by 14, 52 and 5 ms. In the first series it was worse by 7, 4 and 0.5. The two series had different machines and seeds, and a p99 rests on 20 queries, so they do not show that 8741c36c is slower than 78af6a33. Nor do they rule it out.
+The host was busy in the second round, and the new code suffered more from that, though it also had more withheld.
+
+**One audit of VictoriaMetrics failed,** with seed 4502: a count of one tenant's points differed. Our line cut the message off before the numbers, so we cannot say whether a point was missing, or only not yet searchable after the 35 s allowed. Its pages were all right. vmalert logged one or two errors in each of these runs, which we did not read.
+
 ## VictoriaMetrics's cluster
 
-The cluster's programs could not be installed on the idle machines: Debian has only the single node, conda-forge has neither, and the cluster's tag [was not served as a Go module](benchmarking.md#the-rivals) when we last asked. So they ran on 12 cores of the development machine, which the benchmark shared, while the other 20 were busy (a load average of 28 to 75).
+The cluster's programs could not be installed on the idle machines: Debian has only the single node, conda-forge has neither, and the cluster's tag [was not served as a Go module](benchmarking.md#the-rivals) when we last asked. So they ran on 12 cores of the development machine, which the benchmark shared, while the other 20 were busy (the load average as a run ended was 32, 33 and 18 for ours, and 75, 28 and 123 for its).
 The whole stand-in [took VictoriaMetrics 15 cores before](earlier-benchmarks.md#against-victoriametrics-cluster), so this is a fifth of it, with all 50 queries a second. Its largest panel has 20,000 series. A small load counts each process's fixed costs for more, and it has eleven processes to our six.
 
     tidemark-lab bench --scale 0.2 --no-cache --seed SEED --warmup 35s --duration 40s --scenario-duration 20s --recovery 6s ...
@@ -95,7 +130,7 @@ Tidemark had `--probes --scenario kill`. Version 1.151.0-cluster had `--dialect 
 | One `vmalert` | `-rule.updateEntriesLimit=0`, and an `AccountID` header in each group |
 
 The fault is kinder to it than to us: no client had a connection to the process that died. We did not try other sizes of caches, which might trade its memory for cores, or `-search.skipSlowReplicas`, which may give short answers.
-No run had a wrong answer, or a false or missed page. The turns were up to a quarter of an hour apart, and a third pair did not get the cores.
+No run had a wrong answer, or a false or missed page. The turns were up to a quarter of an hour apart. Its second run, beside as little other work as ours, has about the figures of its other two.
 
     62e58808, seed 4201
       steal=0.88 fill=20.8 cores=1.88 GiB=4.13 q=2.9/15.6/30.3 bad=0+0of1930 host=4.9 largest=14.4/26.1/26.1 w=28.4/49.3/64 eval=16.4 B=6.66
@@ -109,6 +144,12 @@ No run had a wrong answer, or a false or missed page. The turns were up to a qua
     VictoriaMetrics, seed 4202
       steal=0.32 fill=3.2 cores=4.53 GiB=12.11 q=6.1/146.1/328.8 bad=0+0of1949 host=28 largest=254.1/328.8/328.8 w=0.5/4.9/15.1 eval=59.8 B=3.74
       killed: cores=6.65 q=7.7/217.5/479.4 bad=0+0of1008 w=0.5/12.6/29 after=65,5.3 window=59.9 unanswered=0 delay=62.4/87.1
+    VictoriaMetrics, seed 4203
+      steal=1.98 fill=2.7 cores=4.73 GiB=11.82 q=6.3/166.2/305.3 bad=0+0of2040 host=23.9 largest=242.9/299.4/299.4 w=0.5/4.6/14.7 eval=59.8 B=3.7
+      killed: cores=7.35 q=9.9/342.1/892.8 bad=0+0of994 w=0.6/14.1/24.1 after=651.7,31.7 window=51.9 unanswered=0 delay=58.7/79.9
+    62e58808, seed 4203
+      steal=0.50 fill=18.4 cores=1.93 GiB=4.32 q=3/17.1/27.8 bad=0+0of2040 host=4.8 largest=16.2/27.8/27.8 w=28.7/49.9/92.8 eval=16.5 B=6.64
+      killed: cores=1.98 q=3.6/20.7/26 bad=0+0of1007 w=30.7/56.2/107.2 after=21.5,50.4 window=106.2 unanswered=154 delay=29.5/130.9
 
 ## Every kind of query
 
@@ -134,4 +175,15 @@ A lead is VictoriaMetrics's time over ours. The last column has our worst query,
 | 4302 | | 4.12 | 2.52 | 982 | 9,743 | | | | |
 | 4303 | | 3.95 | 2.40 | 976 | 9,787 | | | | |
 
-**`large` and `million` are worse than in [0.3's one run](figures-of-0.3.md#every-kind-of-query),** which had leads of 2.64 and 19, and 369 ms for the million. That was another machine, and no older build ran beside these, so they do not say how much of the difference is the code's.
+**`large` and `million` are worse than in [0.3's one run](figures-of-0.3.md#every-kind-of-query),** which had leads of 2.64 and 19, and 369 ms for the million. That was another machine, so we ran the million again beside 9bd76629, at the same time on 16 cores each, with no peer and `--rounds 5`:
+
+| Seeds 4401 to 4403 | 9bd76629 | 63b32885 |
+|---|---|---|
+| The panel, ms | 690, 857, 805 | 1,012, 1,051, 827 |
+| Processor time, s | 9.5, 11.5, 10.4 | 10.7, 10.2, 8.2 |
+
+So most of the way from 369 ms is the machine's, or older than 9bd76629. The new code still took 3 to 47% longer, for about the same processor time. We have not profiled it.
+
+### 8741c36c
+
+There was time for one more run of two sets, with seed 4601. `small` had a lead of 1.93 at 1.92 ms, and was slower on 32 of 293. `pair` had 1.37 at 4.25 ms, and was slower on 73 of 295. No answer was wrong or refused.
