@@ -9,6 +9,7 @@ It favoured what earlier checks had left out: tenants that start narrow, real se
 
 No acknowledged point was lost or doubled, and no complete answer was short or wrong. **Two runs had false and lost pages,** both by the known issue [U701](bugs/u701-a-cut-site-with-one-instance-pages.md).
 One bug is new: [W2500](bugs/w2500-a-panel-of-a-resharded-pair-is-slow.md), a slow panel. One release was refused, also for the site of U701. Every other failure was the checker's, and [the changes to it](changed-tests/stories-that-had-fallen-behind.md) have a page.
+The check was [repeated after the last fixes](#after-the-last-fixes).
 
 | Of the 178 promises | | |
 |---|---|---|
@@ -199,3 +200,114 @@ Two more short runs on eaeba3d9 held: `transfer --narrow` with seed 412300, and 
 - A standby of single tenants, with real senders, or behind a load balancer.
 - Most stories on the last commit. Decoding, reads and holds were all changed during the check.
 - The stories that the table does not name, and the scenarios of page delay.
+
+## After the last fixes
+
+Someone else, who had written none of Tidemark either, read 73 more runs on 14cf260d, with seeds that had not been used. **All 73 held. None failed, none was unfinished, and none was run twice.**
+No result in the list of promises changes. **The seven that broke are still broken,** since these runs could not show their two bugs:
+
+- U701 needs a long cut of a site with one `instance`. `real-uplink` and `real-two-of-five` were left out for their length, and the seed of `real-upgrade` was chosen so that its site is a Collector. That of `real-zone-split` was one too.
+- W2500 breaks a bound of 200 ms, and the checkers allow 10 s. Seed 514503 has the flags of 93008, and its slowest query with a majority took 1.84 s.
+
+### The load
+
+Up to 42 runs at a time shared 32 cores for ten minutes. The machine was 46% busy on average, the idle end included, and 67% in the worst ten seconds. In one sampled minute, the 20 cores with most of the runs were 63 to 80% busy.
+Each cluster's load was small, as before: 20,000 series in the first checker's two largest runs. Upgrades are from 9bd76629.
+
+The first checker had 4.0 million points acknowledged, made 120,893 queries and expected 539 real pages. The second recorded 286 faults, 209,889 writes and 111,479 reads, and named 143 of the 178 promises as judged.
+Of the other 35, 13 were not checked before either, and one is B14. The remaining 21 rest on the first checker, on stories that judge them under other ids, or only on the earlier runs, as D12 and O17 do.
+
+### What these runs do not show
+
+- **Five faults were asked for and not drawn:** `old-disk`, `bit-rot` and `stalled-disks` in 514010, `clock-ahead` in 514050, and `failover` in 514503. Seed 514504 did play `bit-rot`, and 514020 `failover` and one stalled disk.
+- `late-unreached` recorded no page, which is right. But it has no true page as a control, so it would also hold if its rule never ran.
+- In 514050, 438 queries were marked or failed with a live majority. The checker allows that for old points while the bucket is in trouble (X23), and it did not object. We did not read them one by one.
+- A run that holds deletes its record, so we read the verdicts and their counts, and judged no record again.
+- No run was aimed at the open bugs W2100, W2102 and W2150. The first three items of [the list above](#what-was-not-checked) still stand.
+
+### The 64 runs of the second checker
+
+The counts are of the record's entries. *Pages* are notifications, with repeats and notices. *Claims* are a story's own verdicts, beside the judge's.
+*Faults* leaves out what a story does by its own steps: `real-balancer-down` kills the load balancer, `real-zone-dark` darkens a zone, and `real-lagging` stalls a partition.
+`edits`, `rebirth`, `overlap`, `remove-race`, `greedy` and `crowded` record none either, and test edits, races and abuse.
+
+| Seed | Story | Faults | Reads and answers | Pages | Claims | Result |
+|---|---|---|---|---|---|---|
+| 514001 | `leap --narrow` | 4 | 2,364 | 314 | 228 | Held |
+| 514003 | `real-balancer-down --narrow --grpc` | 0 | 142 | 204 | 149 | Held |
+| 514004 | `quotas --narrow` | 5 | 48 | 10 | 114 | Held |
+| 514005 | `widening` | 6 | 1,659 | 51 | 897 | Held |
+| 514007 | `team --narrow --seconds 120` | 8 | 10,057 | 409 | 2,928 | Held |
+| 514008 | `zone-wiped --narrow` | 1 | 17 | 0 | 2 | Held |
+| 514009 | `unseen-gaps --narrow --seconds 200` | 8 | 0 | 312 | 65 | Held |
+| 514011 | `roles --narrow --seconds 150` | 15 | 11,354 | 694 | 69 | Held |
+| 514012 | `late-unreached --narrow` | 1 | 0 | 0 | 2 | Held |
+| 514013 | `real-zone-dark --narrow` | 0 | 131 | 660 | 255 | Held |
+| 514014 | `transfer --narrow` | 2 | 3 | 0 | 6 | Held |
+| 514015 | `pairs --narrow` | 7 | 2,167 | 4 | 37 | Held |
+| 514016 | `revoked-paused revoked-restart stale-request --narrow` | 8 | 12 | 0 | 12 | Held |
+| 514017 | `long-windows` | 4 | 18 | 0 | 1,688 | Held |
+| 514018 | `late-split --narrow` | 1 | 0 | 10 | 2 | Held |
+| 514019 | `failing-rule edits --narrow` | 3 | 22 | 153 | 39 | Held |
+| 514021 | `storm --narrow --crowd --seconds 120` | 4 | 8,779 | 369 | 43 | Held |
+| 514022 | `edits-in-a-hold --narrow` | 4 | 0 | 12 | 9 | Held |
+| 514023 | `guards --narrow` | 1 | 2 | 0 | 769 | Held |
+| 514024 | `standby` | 8 | 3,892 | 106 | 779 | Held |
+| 514025 | `purge --narrow` | 3 | 1 | 0 | 4 | Held |
+| 514026 | `downsampled --narrow` | 2 | 323 | 0 | 245 | Held |
+| 514027 | `alone --narrow --new-machines` | 1 | 2 | 0 | 2 | Held |
+| 514028 | `real-rolling --narrow --grpc` | 6 | 139 | 2,184 | 399 | Held |
+| 514029 | `deltas --narrow` | 7 | 1 | 0 | 1,061 | Held |
+| 514030 | `late-always --narrow` | 5 | 0 | 10 | 7 | Held |
+| 514031 | `bad-entry --narrow` | 1 | 1,389 | 0 | 30 | Held |
+| 514032 | `restore-live` | 2 | 762 | 16 | 406 | Held |
+| 514033 | `recover --narrow --seconds 120` | 6 | 5,885 | 258 | 20 | Held |
+| 514034 | `grow --narrow --seconds 60` | 7 | 10,056 | 537 | 47 | Held |
+| 514035 | `alone-joined --narrow` | 1 | 2 | 0 | 2 | Held |
+| 514036 | `owing-recorder --narrow` | 3 | 166 | 12 | 7 | Held |
+| 514037 | `real-zone-split --narrow --seconds 160` | 1 | 134 | 660 | 219 | Held |
+| 514038 | `storm --seconds 120` | 6 | 9,621 | 392 | 38 | Held |
+| 514039 | `partition-lost` | 1 | 392 | 72 | 227 | Held |
+| 514040 | `recover-five --seconds 80 --narrow` | 3 | 5,854 | 380 | 26 | Held |
+| 514041 | `panels` | 6 | 10,059 | 0 | 13,005 | Held |
+| 514042 | `half-deleted rebirth overlap --narrow` | 2 | 14 | 0 | 28 | Held |
+| 514043 | `from-bucket --narrow --seconds 120` | 3 | 2,064 | 36 | 6 | Held |
+| 514045 | `standby` | 8 | 4,134 | 127 | 815 | Held |
+| 514046 | `real-lagging --narrow` | 0 | 132 | 367 | 154 | Held |
+| 514047 | `old-copy --narrow` | 1 | 10 | 0 | 9 | Held |
+| 514048 | `late-small-sender --narrow` | 1 | 0 | 10 | 2 | Held |
+| 514051 | `real-storm --narrow --seconds 150` | 8 | 140 | 472 | 215 | Held |
+| 514052 | `whole-requests reject-room --narrow` | 23 | 3,716 | 20 | 1,073 | Held |
+| 514053 | `expiry --narrow` | 5 | 298 | 0 | 528 | Held |
+| 514054 | `starter` | 7 | 0 | 4 | 11 | Held |
+| 514056 | `real-node-dark --narrow --grpc` | 1 | 122 | 457 | 226 | Held |
+| 514057 | `pager-trouble --narrow` | 2 | 0 | 2,468 | 6 | Held |
+| 514058 | `greedy crowded --narrow` | 0 | 7,867 | 357 | 20 | Held |
+| 514059 | `budgets --narrow` | 6 | 1 | 32 | 939 | Held |
+| 514060 | `late-full --narrow` | 1 | 0 | 6 | 2 | Held |
+| 514061 | `remove-race removed-return --narrow` | 1 | 17 | 0 | 5 | Held |
+| 514066 | `real-upgrade --narrow` | 5 | 97 | 938 | 345 | Held |
+| 514067 | `upgrade --narrow --seconds 120` | 14 | 10,144 | 439 | 28 | Held |
+| 514068 | `recover-marks --narrow` | 7 | 195 | 0 | 207 | Held |
+| 514069 | `five --narrow --new-machines --seconds 120` | 6 | 9,978 | 442 | 47 | Held |
+| 514070 | `commands --narrow` | 5 | 1 | 0 | 161 | Held |
+| 514071 | `recover-behind --narrow` | 1 | 1 | 0 | 1 | Held |
+| 514501 | `outgrown` | 3 | 518 | 39 | 282 | Held |
+| 514502 | `grow-wipe --narrow` | 6 | 6 | 0 | 12 | Held |
+| 514505 | `many-tenants --narrow` | 5 | 3,913 | 686 | 7 | Held |
+| 514506 | `downsampled-apart --narrow` | 6 | 63 | 0 | 45 | Held |
+| 514507 | `recover-stale recover-choice recover-reset stale-layout --narrow` | 8 | 58 | 0 | 21 | Held |
+
+### The 9 runs of the first checker
+
+| Seed | Flags | Faults played | Points | Queries | Real pages | Result |
+|---|---|---|---|---|---|---|
+| 514002 | `--scenario rolling-restart --speed 1` | 3 rolling-restart | 32,230 | 9,464 | 18 | Kept |
+| 514006 | `--scenario upgrade --bucket --delete --block-duration 2s --pairs --items --speed 3` | 1 finalize, 1 late-roll-back, 3 roll-back, 3 rolling-restart, 6 upgrade | 93,000 | 12,573 | 64 | Kept |
+| 514010 | `--faults wipe,amnesia,old-disk,relapse,bit-rot,kill-all,full-disk,stalled-disks --bucket --block-duration 5s --delete --items --duration 2m --speed 3` | 1 amnesia, 1 full-disk, 1 kill-all, 1 relapse, 1 wipe | 107,340 | 14,959 | 67 | Kept |
+| 514020 | `--scenario three-failures --speed 3` | 1 burst, 1 failover, 1 stalled-disk | 153,540 | 13,011 | 51 | Kept |
+| 514049 | `--scenario widening --speed 2 --pairs --delete` | 1 isolate, 1 kill, 1 kill-all, 3 reshard | 75,230 | 17,017 | 35 | Kept |
+| 514050 | `--faults wrong-date,clock-ahead,clock-behind,bucket-down,bucket-slow,bucket-damaged,outstay,kill --nodes 4 --bucket --block-duration 5s --items --duration 2m --speed 3` | 2 bucket-damaged, 2 bucket-down, 1 bucket-slow, 1 clock-behind, 1 kill, 2 outstay, 1 wrong-date | 99,100 | 15,200 | 59 | Kept |
+| 514055 | `--scenario zone-down --speed 3 --bucket --block-duration 10s --pairs --items` | 1 zone-down | 71,820 | 15,335 | 51 | Kept |
+| 514503 | `--duration 90s --panels --delete --pairs --series 20000 --block-duration 30s --faults reshard,kill,pause,isolate,wipe,failover,backup --nodes 5` | 3 backup, 1 isolate, 1 kill, 1 pause, 2 reshard, 1 wipe | 1,105,620 | 12,219 | 65 | Kept |
+| 514504 | `--duration 90s --items --varied --series 20000` | 1 bit-rot, 1 burst, 1 drain, 1 flood, 1 full-disks, 1 join, 1 receiver-down, 1 refuse, 1 reshard, 1 restart-all, 1 shatter | 2,304,000 | 11,115 | 129 | Kept |
