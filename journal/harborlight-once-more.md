@@ -143,3 +143,18 @@ The figure was 374 ms a run earlier. Slow nodes can now shed leaders in that sta
 **The nodes use 7.8 times the limit.** Writes take 12.5 cores, queries 11.6, calls between nodes and HTTP 8.1, replication 3.5, storage 3.1, heartbeats and the survey 2.7, and the collector 2.3. No one of them would bring it within twice the limit.
 
 One node led 54 of its 71 partitions for some minutes in health, while its peers were slow. That is within the bound only if it is the preferred leader of 36, which we did not check.
+
+## The cost of the final code
+
+`make check-cost OLD=9bd76629` ran once on b0bbfe90, with the machine to itself.
+
+| A 24th of Harborlight | 9bd76629 | Now |
+|---|---|---|
+| Cores | 3.07 | 2.23 |
+| Of those, the survey; applying; scans | 0.29; 0.30; 0.37 | 0.04; 0.13; 0.13 |
+| Rules; snapshots and sealing; the collector | 0.09; 0.04; 0.13 | **0.12; 0.08; 0.19** |
+| GiB | 5.5 | 4.2 |
+| Dashboard p99; write p99, ms | 17; 86 | 17; 76 |
+
+The ratio of cores is 0.73, and was 0.72 [before today's tuning](the-cost-after-narrow-tenants.md). So on the regular fleet at this size that tuning does not show.
+An earlier run, of 8741c36c, shared its cores with other work, and both builds' latencies were seconds. Its cores had the same ratio, but the new build then took 8.9 GiB against 6.2. A node that finds its processors busy lets more garbage gather, which may be why.
