@@ -43,6 +43,7 @@ All on 32 cores, with the libraries already compiled.
 | fd2f5d0a | To itself | 1,363 | Passed |
 | 51e0487b | Shared with other work at idle priority | 1,285 | One test, which [counted a promised notice as false](changed-tests/notices-while-the-balancer-is-down.md#one-for-each-rule). Tracing it found a true duplicate too |
 | 0c3ceae7 | To itself, but for its first two minutes | 1,195 | A stale list of the journal's pages, and a test without its row in the table of costs. All else passed |
+| b64accf7 | To itself | 1,017 | Passed |
 
 In the run of ab0b15be the raced `TestFleets` took about 24 minutes, and the pool stops a test at 30. Split it further before it grows.
 
