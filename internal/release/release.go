@@ -20,7 +20,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.5.0-dev"
+const number = "0.6.0-dev"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
@@ -49,14 +49,18 @@ const (
 
 // The cluster versions whose formats this build writes.
 const (
-	// V10 is the version of the last release, from which an upgrade rolls.
 	V10 Version = 10
-	// V11 has every format that is new in this release.
+	// V11 is the version of the last release, from which an upgrade rolls.
 	V11 Version = 11
+	// V12 has every format that is new in this release.
+	V12 Version = 12
 )
 
-// WritesV10 reports whether a node must still write the last release's formats, and behave as that release does
-// wherever replicas must agree. It is the one switch in front of the code in the files named v10_*.go.
+// WritesV11 reports whether a node must still write the last release's formats, and behave as that release does
+// wherever replicas must agree. It is the one switch in front of the code in the files named v11_*.go.
+func (v Version) WritesV11() bool { return v < V12 }
+
+// WritesV10 reports whether the cluster is below the last release's version.
 func (v Version) WritesV10() bool { return v < V11 }
 
 // A Range is the cluster versions at which a build can run, both ends included.
@@ -66,4 +70,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range. It begins at the first version, since all that was ever stored stays readable.
-func Supported() Range { return Range{Oldest: 1, Newest: V11} }
+func Supported() Range { return Range{Oldest: 1, Newest: V12} }

@@ -1,5 +1,5 @@
 # No image is published. Build one from deploy/Dockerfile, push it, and name it here.
-image: tidemark:0.5.0-dev
+image: tidemark:0.6.0-dev
 imagePullSecrets: []
 
 # To grow, raise this. To shrink, first see docs/kubernetes.md.

@@ -11,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// LastRelease is the commit from which an upgrade rolls: 0.4.0 at cluster version 10.
-const LastRelease = "9bd76629523ff981be7bb4d5b71b652f09fdbb7c"
+// LastRelease is the commit from which an upgrade rolls: 0.5.0 at cluster version 11.
+const LastRelease = "f5a61808aef8f9088533507a283ae42bc171065d"
 
-// Version9 is the newest commit from which an upgrade needs a full stop: 0.3.0.
+// Version10 is the newest commit from which an upgrade needs a full stop: 0.4.0.
+const Version10 = "9bd76629523ff981be7bb4d5b71b652f09fdbb7c"
+
+// Version9 is the commit of cluster version 9: 0.3.0.
 const Version9 = "1a1dfa2e55a4a04cb98130f3889dfb3162f3ec4c"
 
 // Version8 is the commit of cluster version 8.
