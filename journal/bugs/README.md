@@ -7,6 +7,32 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Joining, replacing and recovering
 
 - [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
+- [E190: a tenant that is deleted at the standby, to be copied again, loses all its tokens there **(open)**](e190-a-copy-made-again-refuses-all-tokens.md)
+- [E191: an old cluster that returns after `recover` ends the gap's mark, though it has lost the gap's samples **(open)**](e191-a-recovered-old-cluster-ends-the-gap.md)
+- [E192: what the cut-off old cluster recorded is copied into the new one, which pages for a healthy host **(open)**](e192-the-old-clusters-records-page-in-the-new.md)
+- [E193: after some 70 deletions during one cut, the standby never catches up **(open)**](e193-a-standby-never-catches-up-after-many-deletions.md)
+- [E194: if a tenant is deleted and its name gets a new token during a cut, the standby revokes that token for good **(open)**](e194-a-new-token-of-a-deleted-name-is-revoked.md)
+- [E195: deleting a standby's copy resolves the live cluster's firing alerts **(open)**](e195-deleting-a-copy-resolves-the-live-alerts.md)
+- [E196: a node of the standby that was paused brings deleted samples back, for good **(open)**](e196-a-paused-standby-node-brings-deleted-samples-back.md)
+- [E197: a node of the standby that was paused applies an old document, which revokes newer tokens for good **(open)**](e197-a-paused-standby-node-undoes-later-edits.md)
+- [E198: after a promotion, alerts ignore `for`, and short spikes page **(open)**](e198-a-promotion-ignores-for.md)
+- [E199: a takeover resolves alerts that are still firing, and pages them again **(open)**](e199-a-takeover-resolves-open-alerts-and-pages-again.md)
+- [E200: a standby that is cut off expires samples by a retention that has been raised, and never copies them again **(open)**](e200-a-standby-expires-by-the-old-retention.md)
+- [E201: a standby that has been recovered cannot end its recovery, and stops copying at the next deletion **(open)**](e201-a-recovered-standby-cannot-end-its-recovery.md)
+- [E202: a copy takes the standby's own `confirm_seconds`, and pages for late samples after a takeover **(open)**](e202-a-copy-takes-the-standbys-confirm-seconds.md)
+- [E203: a standby passes its `--memory` while it copies history **(open)**](e203-the-first-copy-passes-the-standbys-memory.md)
+- [E204: a tenant that is deleted after a takeover runs again in the old cluster, pages, and is back for good **(open)**](e204-a-tenant-deleted-after-a-takeover-comes-back.md)
+- [E205: a true breach of an error ratio during a takeover never pages, though no sample is missing **(open)**](e205-an-error-ratio-in-a-takeover-never-pages.md)
+- [E206: after the first cluster is recovered with an old retention, the standby drops the only copy of the history **(open)**](e206-a-standby-drops-the-only-copy-after-a-recovery.md)
+- [E207: a paused node of the old cluster acknowledges writes after the gap has ended, and they are lost **(open)**](e207-a-paused-old-node-acknowledges-after-the-gap.md)
+- [E208: a tenant that the first cluster has forgotten is wiped at the standby by its sender's next write **(open)**](e208-a-forgotten-tenant-is-wiped-at-the-standby.md)
+- [E253: a standby without room for a burst takes the first cluster's node far past `--memory` **(open)**](e253-a-full-standby-overfills-the-first-cluster.md)
+- [E254: a standby's first copy takes the first cluster's node far past `--memory` **(open)**](e254-a-standbys-first-copy-overfills-the-first-cluster.md)
+- [E255: at a standby, one tenant's burst stops the copying of other tenants **(open)**](e255-a-burst-stops-other-tenants-copies.md)
+- [E505: senders that stay with the old cluster leave unmarked gaps **(open)**](e505-senders-that-stay-with-the-old-cluster-leave.md)
+- [E506: a takeover drops edits that were not yet copied **(open)**](e506-a-takeover-drops-edits-that-were-not-yet.md)
+- [E522: a standby keeps the first cluster's administrator's token **(open)**](e522-a-standby-keeps-the-first-clusters-administrators-token.md)
+- [E524: a node that misses a promotion acknowledges samples that are lost **(open)**](e524-a-node-that-misses-a-promotion-acknowledges-samples.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -207,6 +233,36 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A68: a page took 298 s after a node was killed for 40 s](a68-a-page-took-298-s-after-a.md)
 - [A71: fresh seeds keep finding faults in two simulations](a71-fresh-seeds-keep-finding-faults-in-two.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
+- [E220: a short gap makes an error ratio, a quantile or an average page, without confirmation **(open)**](e220-a-short-gap-tips-a-ratio-or-quantile.md)
+- [E221: a late host's last value pages, if the alert also reads one series that is on time **(open)**](e221-an-outdated-last-value-pages.md)
+- [E223: any edit of a group lets what it recorded during a gap page **(open)**](e223-an-edit-lets-short-records-page.md)
+- [E224: a host that is retired, and stopped within ten minutes, pages all the same **(open)**](e224-a-retired-host-pages.md)
+- [E225: after a resharding, a healthy site's pages wait for as long as another site is silent **(open)**](e225-after-a-resharding-healthy-hosts-wait-for-a-silent-site.md)
+- [E226: the gap of a new pod, or of any series just after a resharding, is not confirmed **(open)**](e226-the-gap-of-a-new-or-moved-series-is-not-confirmed.md)
+- [E227: `tidemark hosts` calls a host dead while its gap is not yet confirmed **(open)**](e227-hosts-calls-a-late-host-dead.md)
+- [E228: with `retention_days=1`, each retired host pages a day later **(open)**](e228-a-retired-host-pages-a-day-later.md)
+- [E229: the gap of a series that is scraped every few minutes is not confirmed **(open)**](e229-the-gap-of-a-slow-series-is-not-confirmed.md)
+- [E230: `HostDown` does not page for a dead host while any other site is silent **(open)**](e230-hostdown-waits-for-another-sites-silence.md)
+- [E231: an alert on recorded series never fires once their raw inputs have expired **(open)**](e231-an-alert-on-records-is-lost-once-their-inputs-expire.md)
+- [E232: a recording rule that is moved, and moved back within an interval, has its series marked stale **(open)**](e232-a-move-that-is-undone-marks-records-stale.md)
+- [E250: one alert on a recorded metric takes its node far past `--memory`, and never pages **(open)**](e250-one-alert-on-records-takes-gigabytes.md)
+- [E251: an alert on a large recorded metric pages for samples that were only late **(open)**](e251-a-large-recorded-metric-pages-for-late-data.md)
+- [E252: a late sender pages at once if it has many series **(open)**](e252-a-late-sender-of-many-series-pages.md)
+- [E317: for five minutes after a resharding, a node's failure delays the pages of punctual hosts **(open)**](e317-a-node-failure-after-a-resharding-delays-all-pages.md)
+- [E436: if a node and the bucket fail together, a long rule delays the pages of its whole group **(open)**](e436-a-rule-that-needs-the-bucket-delays-its-groups-pages.md)
+- [E500: a host that is a minute late makes an error ratio, an average and a quantile page **(open)**](e500-a-late-host-tips-ratios-and-averages.md)
+- [E501: a breach in samples that come a minute late never pages **(open)**](e501-a-breach-in-late-samples-never-pages.md)
+- [E502: what is recorded while a host is late stays wrong for good, and is called complete **(open)**](e502-short-records-stay-and-are-complete.md)
+- [E509: a failed evaluation of an alert is never made up **(open)**](e509-a-failed-evaluation-of-an-alert-is-never.md)
+- [E510: a backlog's hold ends after ten quiet seconds **(open)**](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
+- [E511: a host that is late for longer than the confirmation pages **(open)**](e511-a-host-that-is-late-for-longer-than.md)
+- [E512: two hosts that die while their node is away pass for a site **(open)**](e512-two-hosts-that-die-while-their-node-is.md)
+- [E517: a host that dies just before a general cut is awaited for two hours **(open)**](e517-a-host-that-dies-just-before-a-general.md)
+- [E518: a short record can still page **(open)**](e518-a-short-record-can-still-page.md)
+- [E519: hosts that share an instance pass for one **(open)**](e519-hosts-that-share-an-instance-pass-for-one.md)
+- [E535: a killed zone withholds the pages of dead hosts **(open)**](e535-a-killed-zone-withholds-the-pages-of-dead.md)
+- [E540: an alert stays pending across a gap, and fires though the late samples broke its `for` **(open)**](e540-a-pending-alert-outlasts-a-late-dip.md)
+- [E541: a host that dies as its node pauses is not paged **(open)**](e541-a-host-that-dies-as-its-node-pauses.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
 - [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
 - [F3: `--external-url` switched off the sign that most tenants have stopped](f3-probes-hid-a-cut-uplink.md)
@@ -375,6 +431,27 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
 - [A40: the usage series have a gap after an outage, so `absent` on them pages](a40-the-usage-series-have-a-gap-after.md)
 - [A46: a window that a recorder can never finish holds its readers **(open)**](a46-a-window-that-a-recorder-can-never.md)
+- [E222: an alert that was silenced throughout pages, if its end is waiting for confirmation **(open)**](e222-a-silenced-alert-pages-while-its-end-is-confirmed.md)
+- [E280: a silenced alert with `keep_firing_for` pages when another site is cut off **(open)**](e280-a-silenced-alert-that-is-kept-firing-pages.md)
+- [E281: a late breach never pages if only its beginning is known when it arrives in a later silence **(open)**](e281-a-late-page-is-lost-in-a-later-silence.md)
+- [E283: a group's offset shifts the silences of all its alerts, which loses pages and makes false ones **(open)**](e283-a-groups-offset-shifts-its-silences.md)
+- [E284: an alert that was inhibited throughout pages, if its start came late **(open)**](e284-an-inhibited-alert-outlives-its-inhibitor.md)
+- [E340: a receiver that takes over 15 s is never paged, or is paged without end **(open)**](e340-a-slow-receiver-is-never-paged-or-paged-without-end.md)
+- [E341: templates override each other by their files' names, so a page goes to the wrong people **(open)**](e341-templates-override-by-their-names-not-their-order.md)
+- [E342: `apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged **(open)**](e342-apply-leaves-out-templates-that-the-pager-names.md)
+- [E343: a shortened page loses the annotation that was its address **(open)**](e343-a-shortened-page-loses-its-address.md)
+- [E344: a dead man's switch is fed for six hours after Tidemark has died **(open)**](e344-a-heartbeat-alert-outlives-tidemark-by-six-hours.md)
+- [E345: a second post of an alert cuts it short, so it resolves and pages again **(open)**](e345-a-second-post-cuts-an-alert-short.md)
+- [E348: renaming a rule file resolves its firing alerts, and then pages for them again **(open)**](e348-renaming-a-rule-file-resolves-its-alerts-and-pages-again.md)
+- [E384: a later tenant of a name is paged with the deleted tenant's alert, and sees its labels **(open)**](e384-a-later-tenant-is-paged-for-the-deleted-one.md)
+- [E400: a mail server that takes over 15 s is never paged, or gets the page again and again **(open)**](e400-a-slow-receiver-is-never-paged.md)
+- [E401: one lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour **(open)**](e401-a-dead-http2-connection-stops-all-pages.md)
+- [E402: one tenant's incident swallows another's page at Opsgenie or PagerDuty, and then closes it **(open)**](e402-one-tenant-closes-anothers-incident.md)
+- [E403: one lost connection stops a standby for a quarter of an hour, though the first cluster answers **(open)**](e403-a-dead-http2-connection-stops-a-standby.md)
+- [E404: one unanswered request to STS cuts a node off from its bucket **(open)**](e404-one-lost-answer-for-credentials-ends-the-bucket.md)
+- [E407: one lost connection of a probe holds the watermark for four minutes, while every write succeeds **(open)**](e407-a-dead-http2-probe-holds-all-tenants.md)
+- [E513: pages are given up after an hour without their receiver **(open)**](e513-pages-are-given-up-after-an-hour-without.md)
+- [E529: four rare ways to lose a page **(open)**](e529-four-rare-ways-to-lose-a-page.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
 - [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
@@ -649,6 +726,26 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
 - [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
+- [E310: a restore undoes the settings that were made after `init --from`, and a live site pages **(open)**](e310-a-restore-undoes-settings-made-after-init.md)
+- [E311: a Datadog metric with more series than `max_query_series` cannot be exported **(open)**](e311-a-large-datadog-tenant-cannot-be-exported.md)
+- [E312: the restore steps of 0.4.0 now exit with 3, and misname Datadog's series **(open)**](e312-the-last-releases-restore-steps-misname-series.md)
+- [E313: an import that is run again passes over samples that were deleted meanwhile, and exits with 0 **(open)**](e313-an-import-resumes-over-deleted-samples.md)
+- [E316: a deletion just before finalizing is undone by the restore that the changelog asks for **(open)**](e316-a-deletion-just-before-finalizing-comes-back.md)
+- [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss **(open)**](e318-a-full-stop-keeps-a-future-acceptance.md)
+- [E319: a restore that takes a few minutes pages falsely on recorded series **(open)**](e319-a-slow-restore-pages-on-recorded-series.md)
+- [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0 **(open)**](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
+- [E346: `rules test` fails tests that pass in promtool **(open)**](e346-rules-test-disagrees-with-promtool.md)
+- [E347: `apply` skips the check of external labels if the same folder sets them **(open)**](e347-apply-skips-the-check-of-external-labels.md)
+- [E374: `tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it **(open)**](e374-apply-does-not-set-a-value-that-equals-the-present-one.md)
+- [E376: `tidemark apply` says "Nothing to change." from a node's stale settings, and exits with 0 **(open)**](e376-apply-at-a-stale-node-changes-nothing.md)
+- [E377: `apply` never settles for a budget with `values: {}` **(open)**](e377-apply-never-settles.md)
+- [E379: "Get started" cannot be followed with a token that expires **(open)**](e379-get-started-fails-with-an-expiring-token.md)
+- [E383: `apply` changes the tenant before it finds a file's fault, and misreads some files **(open)**](e383-apply-finds-a-files-fault-midway.md)
+- [E431: one block that is cut short fails other tenants' reads and late writes **(open)**](e431-a-short-object-fails-other-tenants-reads.md)
+- [E432: a block whose object in S3 is empty can never be given up **(open)**](e432-an-emptied-object-cannot-be-given-up.md)
+- [E434: giving up a lost block pages at once for the samples that are about to be restored **(open)**](e434-giving-up-a-block-pages-for-its-samples.md)
+- [E504: one sender ends the wait for all after a restore **(open)**](e504-one-sender-ends-the-wait-for-all-after.md)
+- [E531: senders that come before a restore keep the wrong labels **(open)**](e531-senders-that-come-before-a-restore-keep-the.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
@@ -817,6 +914,56 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C57: `verify` took a rightful wait in a long run of restarts for a broken promise](c57-late-pages-in-a-long-upgrade.md)
 - [C670: a replica that had been away could be paced for good](c670-paced-for-good.md)
 - [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
+- [E100: a resharding rejects the running series of a sender whose clock is fast **(open)**](e100-a-resharding-refuses-a-fast-senders-series.md)
+- [E101: the automatic resharding of a tenant on full nodes shuts out its running series **(open)**](e101-an-automatic-resharding-shuts-out-running-series.md)
+- [E102: a neighbour's burst makes the cluster reshard a steady tenant, and shut out its running series **(open)**](e102-a-neighbours-burst-reshards-and-shuts-out-a-steady-tenant.md)
+- [E160: a Datadog service check and a gauge of one name share a series, with 2xx and no warning **(open)**](e160-a-service-check-and-a-metric-share-a-series.md)
+- [E161: two senders with the same times and values are refused if they share a request, and samples are lost **(open)**](e161-a-mirror-in-one-request-is-refused.md)
+- [E162: one restart behind two gateways loses half of a counter's samples for good, if its first point starts at its own time **(open)**](e162-a-reset-point-locks-a-counter-for-good.md)
+- [E163: a counter that restarts during an outage loses samples to `conflicting_senders` when its backlog comes out of order **(open)**](e163-a-backlog-out-of-order-is-a-second-writer.md)
+- [E164: a series budget that is not full rejects series that were told to try again **(open)**](e164-a-budget-counts-a-retried-series-twice.md)
+- [E165: once a tenant's table of host tags is full, a new Datadog host's flushes get 503 for good **(open)**](e165-a-full-table-of-host-tags-refuses-flushes-for-good.md)
+- [E166: a node that wakes from a pause gives a Datadog host its former tags again **(open)**](e166-a-paused-node-brings-back-a-hosts-old-tags.md)
+- [E167: while the bucket is down, some Datadog hosts cannot write their current samples **(open)**](e167-datadog-flushes-need-the-bucket.md)
+- [E168: while the bucket is down, alerts that name a Datadog host tag stop **(open)**](e168-alerts-by-host-tags-stop-without-the-bucket.md)
+- [E169: half an emoji in one attribute loses every sample of a JavaScript process, until it restarts **(open)**](e169-half-an-emoji-loses-a-whole-export.md)
+- [E170: the 512 keys of host tags count for all time, so a host with two tags can lose both **(open)**](e170-keys-of-host-tags-are-used-up-for-good.md)
+- [E171: a Datadog Agent's change of tags ends a live series of another sender **(open)**](e171-an-agents-new-tag-ends-another-senders-series.md)
+- [E172: a rule that keeps `env=prod` drops a new production host's backlog, with 202 **(open)**](e172-a-keep-rule-drops-a-new-hosts-backlog.md)
+- [E256: refused writes still make tenants, until no tenant can make a series, even after a restart **(open)**](e256-refused-writes-make-tenants-without-bound.md)
+- [E257: groups that record one metric load ever more slowly, even with the labels that should cure that **(open)**](e257-labelled-groups-of-one-metric-still-load-slowly.md)
+- [E314: a restore forgets `token revoke-person`, so a revoked sign-in is an administrator's again **(open)**](e314-a-restore-forgets-revoked-people.md)
+- [E315: a drop rule on `_default` may name a host tag, and then drops the hosts that it should keep **(open)**](e315-a-default-drop-rule-drops-tagged-hosts.md)
+- [E370: a revoked person deletes series, and makes a token that lasts, at a node that was paused **(open)**](e370-a-revoked-person-makes-a-lasting-token.md)
+- [E371: a suspended token deletes series, and changes rules and settings, at a node that was paused **(open)**](e371-a-suspended-token-deletes-series.md)
+- [E375: a sender's metric name reaches the reader's terminal with its control characters **(open)**](e375-a-senders-metric-name-reaches-the-terminal.md)
+- [E378: an `admin` token that expires makes tokens that never do **(open)**](e378-an-expiring-admin-token-makes-a-lasting-one.md)
+- [E380: after a resharding, the counts of a tenant's series are up to twice too high **(open)**](e380-a-resharding-inflates-the-counts-of-series.md)
+- [E381: `revoke-person` ends the sign-ins, but leaves the tokens working, if the subject's case differs **(open)**](e381-revoke-person-leaves-tokens-if-the-case-differs.md)
+- [E382: a team can lift the limits and blocks that the administrator has set with `tidemark apply` **(open)**](e382-a-team-lifts-what-the-administrator-applied.md)
+- [E385: a sign-in outlasts `revoke-person` if the provider's clock is ahead **(open)**](e385-a-sign-in-from-a-fast-provider-outlasts-its-revocation.md)
+- [E386: a `write` token can turn off `rate` of any of its tenant's metrics, for years **(open)**](e386-a-write-token-turns-off-rates-for-good.md)
+- [E405: another client's access token signs in, if it has the standard's form **(open)**](e405-another-clients-access-token-signs-in.md)
+- [E406: `revoke-person` by email says that all is revoked, and revokes nothing **(open)**](e406-revoking-a-person-by-email-does-nothing.md)
+- [E408: a tenant over its rate stalls its neighbours on a shared gRPC connection **(open)**](e408-a-refused-tenant-stalls-a-shared-grpc-channel.md)
+- [E507: one honest sender is taken for two **(open)**](e507-one-honest-sender-is-taken-for-two.md)
+- [E508: two senders still mix in one series **(open)**](e508-two-senders-still-mix-in-one-series.md)
+- [E514: dashboards miss 200 ms while a zone is dark **(open)**](e514-dashboards-miss-200-ms-while-a-zone-is.md)
+- [E515: pages are minutes late with irregular senders **(open)**](e515-pages-are-minutes-late-with-irregular-senders.md)
+- [E516: a flood of writes slows everybody's dashboards **(open)**](e516-a-flood-of-writes-slows-everybodys-dashboards.md)
+- [E521: a token that was revoked since a backup can write again **(open)**](e521-a-token-that-was-revoked-since-a-backup.md)
+- [E523: imported tokens outlast the token that imported them **(open)**](e523-imported-tokens-outlast-the-token-that-imported-them.md)
+- [E525: a date that is wrong from the founding expires samples **(open)**](e525-a-date-that-is-wrong-from-the-founding.md)
+- [E526: a second cluster can be founded without a bucket **(open)**](e526-a-second-cluster-can-be-founded-without-a.md)
+- [E527: a recovery takes the wrong side of a fork with equal terms **(open)**](e527-a-recovery-takes-the-wrong-side-of-a.md)
+- [E528: a new node must get the whole catalog in one call **(open)**](e528-a-new-node-must-get-the-whole-catalog.md)
+- [E530: a refused value may stand after a block is given up **(open)**](e530-a-refused-value-may-stand-after-a-block.md)
+- [E533: a flood of connections holds all tenants' alerts **(open)**](e533-a-flood-of-connections-holds-all-tenants-alerts.md)
+- [E534: a large Influx integer is rounded **(open)**](e534-a-large-influx-integer-is-rounded.md)
+- [E536: an outage's backlog slows dashboards and writes **(open)**](e536-an-outages-backlog-slows-dashboards-and-writes.md)
+- [E537: a restarted node takes up to 34 s to be ready **(open)**](e537-a-restarted-node-takes-up-to-34-s.md)
+- [E538: leaders change 2.6 times a second in health **(open)**](e538-leaders-change-26-times-a-second-in-health.md)
+- [E539: the benchmark cannot audit the largest tenant **(open)**](e539-the-benchmark-cannot-audit-the-largest-tenant.md)
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
 - [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
 - [F1120: a team could get past the administrator's limits **(open)**](f1120-a-team-passed-its-ceilings.md)
@@ -918,6 +1065,43 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A69: 13 second values in an upgrade were not traced](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
 - [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
+- [E130: a healthy pair's `rate` is above both servers' as a series begins or ends **(open)**](e130-a-healthy-pair-mixes-halves-as-a-series-begins-or-ends.md)
+- [E131: after a target's outage, a pair's `increase` reads a sample from before its range **(open)**](e131-a-pairs-rate-reaches-before-its-range-after-an-outage.md)
+- [E132: a healthy pair counts a series that comes and goes higher than either server **(open)**](e132-a-healthy-pair-counts-more-than-either-server.md)
+- [E133: a graph adds up series that `label_replace` made alike, where PromQL and the same query without the cache fail **(open)**](e133-a-large-panel-answers-where-promql-fails.md)
+- [E134: after a resharding, a healthy pair counts a changed label twice, and its graph is not its instant query **(open)**](e134-a-resharded-pair-counts-a-changed-label-twice.md)
+- [E135: in a tenant of many partitions, a pair's answer changes with the nodes that happen to serve it **(open)**](e135-a-pairs-answer-depends-on-the-nodes-that-are-asked.md)
+- [E136: after a lost block is given up, a refreshed panel lacks its samples and says that it is complete **(open)**](e136-a-refresh-calls-an-answer-complete-after-a-lost-block.md)
+- [E137: a pair shows a series for five minutes after both servers have ended it, and pages **(open)**](e137-a-pair-shows-an-ended-series-for-five-minutes.md)
+- [E138: a slow pair's graph has another value than its instant query **(open)**](e138-a-slow-pairs-graph-is-not-its-instant-query.md)
+- [E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long **(open)**](e139-reloads-a-minute-apart-double-a-pairs-sums.md)
+- [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples **(open)**](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
+- [E372: usage is too low, and says that it is complete, while a node is away **(open)**](e372-usage-is-short-and-complete-while-a-node-is-away.md)
+- [E373: a recording rule that is saved during a rejection hides it **(open)**](e373-a-newer-recording-rule-hides-a-rejection.md)
+- [E430: after a lost block is given up, hosts have their former tags in answers that are complete **(open)**](e430-a-lost-change-of-host-tags-is-unmarked.md)
+- [E433: a remote read that a retention rule has cut short has no warning **(open)**](e433-remote-read-hides-a-retention-rules-cut.md)
+- [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries **(open)**](e435-a-long-query-takes-a-busy-link-for-an-outage.md)
+- [E437: a restore turns the marked answers over a lost block into short ones that are complete **(open)**](e437-a-restore-drops-the-mark-of-a-lost-block.md)
+- [E438: one paused node briefly marks reads that name a tenant without samples **(open)**](e438-one-failed-node-marks-reads-that-name-a-new-tenant.md)
+- [E503: a cluster that is restored from a backup calls its answers complete for the time since **(open)**](e503-a-restored-cluster-is-short-and-complete.md)
+- [E520: a pair's answer can mix its replicas **(open)**](e520-a-pairs-answer-can-mix-its-replicas.md)
+- [E532: groups that read ahead into each other record other values **(open)**](e532-groups-that-read-ahead-into-each-other-record.md)
+- [E600: a single figure on a long dashboard is old **(open)**](e600-a-single-figure-on-a-long-dashboard-is.md)
+- [E601: a long dashboard stays green while it is stale **(open)**](e601-a-long-dashboard-stays-green-while-it-is.md)
+- [E602: a dashboard's mark goes before its old value **(open)**](e602-a-dashboards-mark-goes-before-its-old-value.md)
+- [E603: an edit during a save is lost **(open)**](e603-an-edit-during-a-save-is-lost.md)
+- [E604: a number that the form cannot read is deleted or misread **(open)**](e604-a-number-that-the-form-cannot-read-is.md)
+- [E605: a host that is retired in the UI pages all the same **(open)**](e605-a-host-that-is-retired-in-the-ui.md)
+- [E606: the alerts page hides Tidemark's own notices **(open)**](e606-the-alerts-page-hides-tidemarks-own-notices.md)
+- [E607: a budget's preview ignores its exceptions **(open)**](e607-a-budgets-preview-ignores-its-exceptions.md)
+- [E608: a budget with a matcher for its label limits nothing **(open)**](e608-a-budget-with-a-matcher-for-its-label.md)
+- [E609: a budget stops being enforced without a question **(open)**](e609-a-budget-stops-being-enforced-without-a-question.md)
+- [E610: typed text is lost without a question **(open)**](e610-typed-text-is-lost-without-a-question.md)
+- [E611: a receiver that cannot be reached looks healthy **(open)**](e611-a-receiver-that-cannot-be-reached-looks-healthy.md)
+- [E612: a dashboard with a fixed end keeps its error **(open)**](e612-a-dashboard-with-a-fixed-end-keeps-its.md)
+- [E613: an import of a dashboard leaves things out unsaid **(open)**](e613-an-import-of-a-dashboard-leaves-things-out.md)
+- [E614: a runbook's link is cut short **(open)**](e614-a-runbooks-link-is-cut-short.md)
+- [E615: six smaller faults of the UI **(open)**](e615-smaller-faults-of-the-ui.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)

@@ -1,0 +1,34 @@
+# E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long
+
+Area: Queries, the UI and the commands
+
+Harm: Wrong answers
+
+Cause: HA pairs
+
+**This bug is open.**
+
+## Known issue
+
+If a pair's servers are reloaded a minute apart with a changed label, sums double for that long. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** wrong answer
+- **Takes:** plain use. A change of a target label in an HA pair's configuration, which reaches the two servers at different times, as in any rolling update.
+- **Promise:** "When a label changes, the new series replaces the old one at a single moment" (docs/sending.md). If the replicas see different values, both "can show, for up to an interval" (docs/guarantees.md), and a sum that may be off has the warning `overlap:` (docs/querying.md).
+- **Shown:** 3 of 3 runs, and on 9bd76629. The control, in which both are reloaded at once: 0 of 3.
+
+Ten targets are scraped every 15 s. The label `team` changes in one server 90 s after the other, while `job` and `instance` stay. `sum(memory_bytes)` is always 1,000 on either server's samples. The pair gives 2,000 for over a minute, without a warning. It lasts about as long as the reloads are apart: up to 120 s for 120.
+
+Even with both reloaded at once, `count(up)` is doubled from one server's scrape to the other's.
+
+## The cause
+
+By design, a series that only the less preferred half has is shown once its change has settled (`pair.(*Scrapes).hasSettled`). A stale marker of the speaker is undone by the other half's later samples. The journal's reason is that halves may be configured to keep different series. `Changes` leaves out reports such as `up` altogether. Fairly sure.
+
+## The same mistake elsewhere
+
+It may have no full fix. But a series that the speaker has ended, in the scrape in which a sibling began, could stay ended while that sibling lives. Otherwise warn with `overlap:`, and correct the documented bound.

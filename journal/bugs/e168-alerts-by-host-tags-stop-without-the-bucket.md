@@ -1,0 +1,36 @@
+# E168: while the bucket is down, alerts that name a Datadog host tag stop
+
+Area: Tenants, strangers and overload
+
+Harm: Lost pages
+
+Cause: Guesses at intake
+
+**This bug is open.**
+
+## Known issue
+
+While the bucket is down, alerts that name a Datadog host tag stop. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** lost page (it waits for the bucket)
+- **Takes:** an ordinary fault: an outage of the bucket that begins just after a block has left the disk
+- **Promise:** "While the bucket is down, writes go on, and so do queries and rules over the last three hours" (D10 of test/promises/PROMISES.md; docs/storage.md).
+- **Shown:** 3 of 3 runs, and 1 of 1 with `--wait`. The control, with the bucket up, passed 1 of 1.
+
+Two alerts run: `cpu > 4`, and `cpu{team=~".*"} > 4`, which is the form that the manual advises for routing. A block with announcements becomes three hours old and leaves the disk, as one does each hour in each partition. Ten seconds later the S3 server is killed, and the load rises.
+
+The first alert fires. The second has not a minute later, and `sum by (team) (cpu)` for the present is marked incomplete. The host's last announcement is two minutes old.
+
+A node reads the day's announcements anew every ten minutes, and after any change of settings. The script changes `max_query_seconds` to save time. `--wait` lets the ten minutes pass instead.
+
+## The cause
+
+`readHosts` in internal/query/announcements.go reads a whole day back, and marks the query if any block of it is uncached. The block that has just left the disk has never been read through the cache. The node's kept history has that block's announcements, but is not used as a fallback. Sure.
+
+## The same mistake elsewhere
+
+E167 is the same read in the write path. A restart during the outage should do it too. Keep the older history while the bucket is down, and need older blocks only for hosts without a later announcement.

@@ -1,0 +1,36 @@
+# E256: refused writes still make tenants, until no tenant can make a series, even after a restart
+
+Area: Tenants, strangers and overload
+
+Harm: Crashes and hangs
+
+Cause: Work without a bound
+
+**This bug is open.**
+
+## Known issue
+
+Refused writes still make tenants, until no tenant can make a series, even after a restart. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** crash or hang (memory past the limit; an overload that outlasts its cause)
+- **Takes:** a rare combination: a gateway that puts an ID in `X-Scope-OrgID`, and may write to any tenant
+- **Promise:** "New series are refused before memory runs out", and from 95% a node "creates series only for tenants that hold under a 200th" (docs/sharing.md). "One tenant's burst does not slow the others" (docs/guarantees.md).
+- **Shown:** 2 of 2 runs. The control passes.
+
+A node of 256 MiB gets 50,000 writes of one sample in 45 s, each for a new name. After some 27,000 it answers 503 `memory`. But each refused write still makes its tenant, and the node grows to 608 MiB.
+
+Then the gateway is mended. Another tenant, which has one series, gets 503 for a second: "tenant shop holds too much of it to create more series". After a restart the node holds 452 MiB, and the answer is the same. Tenants never expire, so an administrator must delete them.
+
+The same 50,000 IDs in a label do no harm.
+
+## The cause
+
+Sure of where, from a heap profile of 67,000 tenants: `catalog.(*state).setTenant` had 279 MB of 709, and `maps.clone` 102. The watermark's sources, the limiter and the scheduler's flows had about 50 each. That is 10 KB a tenant, in no budget. The intake has the catalog make the tenant before it asks for memory, and nothing limits their number. Every node keeps the catalog, so all should fill at once.
+
+## The same mistake elsewhere
+
+Rules and pagers have a bounded room in the catalog. Give tenants one too, by the smallest node's `--memory`, and answer 503 before making one.

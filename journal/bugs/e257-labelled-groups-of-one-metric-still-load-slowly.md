@@ -1,0 +1,30 @@
+# E257: groups that record one metric load ever more slowly, even with the labels that should cure that
+
+Area: Tenants, strangers and overload
+
+**This bug is open.**
+
+## Known issue
+
+Groups that record one metric load ever more slowly, even with the labels that should cure that. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** other (the remedy for T377 does not work)
+- **Takes:** plain use: a rule group for each service or SLO
+- **Promise:** "Over a thousand groups that may read each other also load very slowly. Give each recording rule its own `labels`, and select those with `=`" (docs/known-issues.md, T377). `max_rules` is 100,000 (docs/reference.md).
+- **Shown:** 3 of 3 runs. In the control each group has its own metric, and 1,000 load in 6 s.
+
+Each group records `service:errors:sum` with the label `service: sN`, and alerts on `service:errors:sum{service="sN"}`. So no group may read another's output.
+
+A post takes 9 ms of processor time at 100 groups, 87 ms at 400, and 355 ms at 800. On three nodes, 1,252 groups took five and a half minutes, the last at 0.6 s each. By extrapolation 3,000 would take over an hour. Neighbours' delays were not measured.
+
+## The cause
+
+Fairly sure, from a profile: 62% of the node's time was in `rules.(*cycles).of`, nearly all in `Graph.findDependencies`. A third of that was under `rulesapi.checkBesideOthers` and `Group.CheckReadsAhead`, for the post itself. The cost of a post grows with the square of the groups, so it seems that each post works out every group's dependencies anew, among all recorders of the metric's name.
+
+## The same mistake elsewhere
+
+T377's real cycles have the same cost. Index recorders by their fixed labels, keep the graph between edits, and skip `CheckReadsAhead` unless some rule reads ahead.

@@ -1,0 +1,36 @@
+# E342: `apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged
+
+Area: Rules and the pager
+
+Harm: Lost pages
+
+Cause: Delivery of pages
+
+**This bug is open.**
+
+## Known issue
+
+`apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** lost page
+- **Takes:** plain use: template files that do not end in `.tmpl`
+- **Promise:** "It checks every file first, and changes nothing if one is at fault" (docs/as-code.md). "Your `alertmanager.yml` can move in too" (docs/moving-from-prometheus.md).
+- **Shown:** 3 of 3 runs. The control, with `.tmpl`, passed 1 of 1.
+
+A folder has `alertmanager.yml` with `templates: ['*.tpl']`, and `people.tpl`, which defines the address of a mail. Alertmanager pages payments@example.org.
+
+`tidemark apply` prints `created pager` and exits with 0, as does `diff`. The manual does say that other kinds of file are ignored. But the stored configuration now calls a template that does not exist, and Tidemark has already met that error in its trial, and kept quiet. The first real alert pages nobody, and only then does `tidemark pager` show `template "duty" not defined`.
+
+## The cause
+
+`folder.add` in internal/cli/folder.go goes by the ending alone. The check that should catch it is off: `firstUnmatched` in internal/notify/pager/amconfig/config.go takes any pattern with `*` and without `/` as matched, so `blameConfiguration` in receiver/child.go passes the error over. Sure.
+
+## The same mistake elsewhere
+
+By reading: `pager apply` without the files is accepted too, under the commonest pattern, `*.tmpl`. So is a call in a branch that the made-up alert does not take, such as the one for a resolution. A missing file that only overrides a default, such as `slack.default.text`, gives no error at all.
+
+Have both commands read the files that `templates` names, from the configuration's folder. Refuse any call of an undefined template, by walking the parsed trees.

@@ -1,0 +1,33 @@
+# E432: a block whose object in S3 is empty can never be given up
+
+Area: Storage, backups and imports
+
+**This bug is open.**
+
+## Known issue
+
+A block whose object in S3 is empty can never be given up. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** other (the manual's way out of a fault fails, so rules and purges wait until the block expires)
+- **Takes:** an ordinary fault: an object has lost all its bytes, as a file does in a power cut of a store
+- **Promise:** "This lasts until the block expires, or you give it up", and "The leader refuses while there may be a good copy" (docs/storage.md, "Giving up a lost block").
+- **Shown:** 3 of 3 runs. The control, with one byte left: 0 of 1.
+
+The object has no bytes, and no replica has a copy. Answers are marked, rightly. Each `DELETE /admin/partitions/N/blocks/NAME` gets 503:
+
+    looking for a good copy: bucket data ... refused; check its name, AWS_ACCESS_KEY_ID,
+    AWS_SECRET_ACCESS_KEY and AWS_REGION: The requested range is not satisfiable; try again
+
+The credentials are right. `tidemark backup` was still failing after 20 s, with "the archive breaks off", where a missing object makes it exit with 3 at once. Deleting the object by hand is a way out that nothing names.
+
+## The cause
+
+S3 answers 416 to a range that begins beyond an object's end. `s3.explain` in internal/bucket/s3.go makes that `ErrRefused`, which `showsLoss` in internal/blockstore/transfer.go does not count. So `IsLost` says that the bucket has not answered. Sure.
+
+## The same mistake elsewhere
+
+By reading, an object that is cut at a multiple of 4 MiB does the same. `HasObject` and `IsMissing` read only the last byte, so they get 416 for every short object. `ScrubBucket` returns at that error without advancing, so it neither mends this block nor checks a later one. Have `explain` turn 416 into `io.EOF`, as a folder gives.

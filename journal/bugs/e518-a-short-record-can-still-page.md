@@ -1,0 +1,21 @@
+# E518: a short record can still page
+
+Area: Late data
+
+Harm: False pages
+
+Cause: Late samples in rules
+
+**This bug is open.**
+
+## Known issue
+
+A short record (E502) pages if the alert reads it over more than an hour, or with `@`. So it does if the recorder is slower than five minutes, reads itself or was just edited, or if the check is over a query limit. No test shows it yet.
+
+## How it showed
+
+An outside review of f5a61808 found it in the journal, the manual and the code.
+
+- **Takes:** A rare combination
+- **Promise:** R25
+- **Source:** `journal/short-records.md`, "What it does not cover"
