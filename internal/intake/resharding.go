@@ -23,6 +23,35 @@ func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.
 	}
 }
 
+// spareMoved takes the series that have only moved out of the acks that refuse them for want of memory, and has them sent
+// again with their labels. They are running, and the balancer began the resharding only once there was room for them.
+func (w *Writer) spareMoved(ctx context.Context, job *write, returned []*forward.Item) {
+	if job.tenant.Layout.Fixed() || job.class == forward.Backfill {
+		return
+	}
+	for _, item := range returned {
+		if item.Ack.Outcome != forward.NoMemory || item.Moved {
+			continue
+		}
+		job.unknown, job.scratch = job.locate(job.unknown[:0], item), job.scratch[:0]
+		for _, i := range job.unknown {
+			job.scratch = append(job.scratch, job.sorted[i])
+		}
+		var refused []int
+		for n, moved := range w.limiter.Moved(ctx, job.tenant, job.scratch) {
+			if moved == 0 {
+				refused = append(refused, item.Ack.Series[n])
+				continue
+			}
+			job.states[job.unknown[n]], item.Moved = withLabels, true
+			job.created++
+		}
+		if item.Ack.Series = refused; len(refused) == 0 {
+			item.Ack.Outcome = forward.UnknownSeries
+		}
+	}
+}
+
 // tellFormerPartitions follows a live write of a recently resharded tenant. It sends the IDs of the series that have moved,
 // without points, to the partitions that they moved out of. See tenant.Layout.FormerPartitions for why.
 //

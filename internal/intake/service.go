@@ -99,7 +99,9 @@ type Service struct {
 // New returns a Service. It answers other nodes from now on, but forwards batches only while Run runs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg}
-	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics, Prompt: cfg.Prompt})
+	forwarder := forward.New(forward.Config{
+		Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Version: cfg.Replicas.ClusterVersion, Metrics: cfg.Metrics, Prompt: cfg.Prompt,
+	})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 		Unknown: s.unknownSeries, Containment: cfg.Containment,

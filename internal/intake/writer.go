@@ -267,6 +267,7 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 				job.outgoing = append(job.outgoing, item)
 			}
 		}
+		w.spareMoved(ctx, job, returned)
 		job.resolveUnknown(ctx, returned, limiter)
 		if throttled != "" && !forward.Pause(ctx) {
 			return limits.Refuse(limits.Overload, 5*time.Second, "%s", throttled)

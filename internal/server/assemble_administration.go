@@ -26,12 +26,12 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 		}
 		return r.Fence(ctx, f.Tenant, f.OldShardSize, f.ShardSize, f.NotBefore)
 	})
-	replicaBalancer := balancer.New(balancer.Config{
+	n.balancer = balancer.New(balancer.Config{
 		Catalog: n.catalog, Network: n.network, DeadAfter: n.cfg.DeadAfter, CaughtUp: watermarks.CaughtUp,
 		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Leading: n.leadsCatalog,
 	})
-	n.tasks = append(n.tasks, replicaBalancer.Run)
+	n.tasks = append(n.tasks, n.balancer.Run)
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time, n.losses)...)
 	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper, n.lacksAlertmanager()))
 	n.routes = append(n.routes, ui.Routes()...)

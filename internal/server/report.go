@@ -7,7 +7,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
-	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -18,9 +17,14 @@ import (
 // report answers a status poll.
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	n.shares.Note(q)
+	if len(q.Arrivals) > 0 {
+		n.awaited.Note(q, n.activeSeries, n.env.clock.Mono())
+		n.chargeOwed()
+	}
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.LacksExternalURL, report.LacksAlertmanager = n.lacksExternalURL(), n.lacksAlertmanager()
-	report.ShortOfMemory = n.budget.Fullness() >= budget.Tight
+	report.MemoryBytes, report.Fullness, report.Waits = n.budget.Limit(), n.budget.Fullness(), n.balancer.Waits()
+	report.ShortOfMemory = report.Fullness >= budget.Tight
 	if report.Overloaded = n.overloaded(); n.weight() < 1 {
 		report.SlowAt = max(0.01, n.machine.Speed())
 	}
@@ -28,6 +32,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	report.Awaits = n.host.DiskCheck().Awaited
 	report.DiskFreeBytes, _ = n.env.disk.Free()
 	typical := &tenant.Tenant{ID: tenant.Template, Settings: n.catalog.Template()}
+	forecasts := n.forecasts(q)
 	for _, g := range n.requestedGroups(q) {
 		s, ok := n.host.Status(g)
 		if !ok {
@@ -43,6 +48,9 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 			if s.Leading && (q.AllTenants || q.Tenant != "") {
 				r.Usage, r.DeletedAt = tenantsIn(replica, q)
 				r.SeriesBySpan = n.seriesBySpan(model.Partition(g), replica, r.Usage)
+			}
+			if s.Leading && len(forecasts) > 0 {
+				r.Forecasts = forecastsIn(replica, forecasts)
 			}
 		}
 		report.Replicas = append(report.Replicas, r)
@@ -73,27 +81,6 @@ func tenantsIn(r *partition.Replica, q statuspoll.Request) (asked map[string]sta
 		}
 	}
 	return asked, deletedAt
-}
-
-// seriesBySpan returns statuspoll.Replica's field of that name, for some tenants.
-func (n *node) seriesBySpan(p model.Partition, r *partition.Replica, tenants map[string]statuspoll.Usage) map[string][]int {
-	bySpan := map[string][]int{}
-	for id := range tenants {
-		t, ok := n.catalog.Tenant(id)
-		if !ok || t.Layout.Fixed() || !limits.Overlaps(t.Layout.Spans[len(t.Layout.Spans)-1], n.time.Now()) {
-			continue
-		}
-		counts := make([]int, len(t.Layout.Spans))
-		r.Shard().EachActive(id, func(series model.SeriesID) {
-			for i, span := range t.Layout.Spans {
-				if t.Layout.Route(series, span.From) == p {
-					counts[i]++
-				}
-			}
-		})
-		bySpan[id] = counts
-	}
-	return bySpan
 }
 
 // exportGauges exports what only the node as a whole knows.

@@ -66,7 +66,7 @@ const chargeSeriesEvery = time.Second
 func (n *node) chargeSeries(store *shard.Store) {
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		for clock.Poll(ctx, chargeSeriesEvery) {
-			n.budget.SetOwed(store.Owed())
+			n.chargeOwed()
 			store.KeepSpare(!n.budget.NeedsHoldings())
 			if n.budget.NeedsHoldings() {
 				n.budget.SetHoldings(store.Holdings())

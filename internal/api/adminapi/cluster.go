@@ -102,6 +102,8 @@ type Node struct {
 	// Overloaded and SlowAt are as in statuspoll.Report.
 	Overloaded bool    `json:"overloaded,omitempty"`
 	SlowAt     float64 `json:"slow_at,omitempty"`
+	// Reshardings lists those that wait for memory. Only the catalog's leader has them.
+	Reshardings []statuspoll.Wait `json:"waiting_reshardings,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -161,6 +163,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
 			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours, Awaits: report.Awaits,
 			LacksExternalURL: report.LacksExternalURL, LacksAlertmanager: report.LacksAlertmanager, Overloaded: report.Overloaded, SlowAt: report.SlowAt,
+			Reshardings: report.Waits,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

@@ -13,9 +13,9 @@ package balancer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,7 +23,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -59,6 +58,8 @@ type Config struct {
 type Balancer struct {
 	cfg    Config
 	health *health
+	// published is what Waits returns.
+	published atomic.Pointer[[]statuspoll.Wait]
 
 	policy                        *policy
 	lastReconcile, lastLoadUpdate time.Duration
@@ -82,6 +83,7 @@ func (b *Balancer) Run(ctx context.Context) error {
 			b.policy = nil
 			b.shares, b.wholeShares = nil, false
 			b.health.last.Store(nil)
+			b.published.Store(nil)
 		case b.policy == nil:
 			b.policy = newPolicy(b.cfg.DeadAfter)
 			b.lastReconcile = now
@@ -107,19 +109,17 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	updateLoad := now-b.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
 	limited := slices.DeleteFunc(c.Tenants(), func(t *tenant.Tenant) bool { return t.Settings.MaxStoredBytes == 0 })
-	v.reports, v.groups = b.poll(ctx, v, updateLoad || len(limited) > 0)
+	widths := b.policy.widths(c.Tenants(), now)
+	v.reports, v.groups = b.poll(ctx, v, updateLoad || len(limited) > 0, widths)
 	b.health.last.Store(v.countStates())
 
 	// The elapsed time is capped, so that a pause of this node is not counted as the silence of others.
 	changes := b.policy.members(v, min(now-b.lastReconcile, 2*b.idleInterval()))
 	b.lastReconcile = now
-	// Changing the settings of a tenant that has just been deleted would make it again.
-	var generations map[string]uint64
 	if updateLoad {
-		generations = c.Generations()
 		b.policy.load.update(v.groups, loadUpdateInterval)
 		forecast := func(id string) int { return c.ShardSizeFor(id, c.Overrides(id)) }
-		changes = append(changes, b.policy.reshardings(v, c.Tenants(), forecast, loadUpdateInterval)...)
+		b.policy.wishes = b.policy.reshardings(v, c.Tenants(), forecast, loadUpdateInterval)
 		b.lastLoadUpdate = now
 	}
 	if moves := b.policy.moves(v); moves != nil {
@@ -129,36 +129,26 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	changes = append(changes, storageChanges(v, limited)...)
 	var errs []error
 	for _, change := range changes {
-		ctx := ctx
-		if configure := change.Configure; configure != nil {
-			ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: configure.Tenant, Generation: generations[configure.Tenant]})
-		}
 		if err := c.Apply(ctx, change); err != nil {
 			errs = append(errs, err)
 		} else if m := change.SetState; m != nil {
 			b.cfg.Logger.Info("a node's state has changed", "node", m.ID, "from", m.From, "to", m.To)
 		}
 	}
-	busy := false
-	for _, t := range c.Tenants() {
-		if t.Settings.Partitions > t.Layout.ShardSize() {
-			errs = append(errs, b.reshard(ctx, v, t))
-			busy = true
-		}
-	}
+	busy, err := b.reshardAll(ctx, v, widths, now)
 	for _, p := range v.placements {
 		busy = busy || p.Moving
 	}
 	if !busy {
 		b.convergedVersion = version
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, err)...)
 }
 
 // poll asks the nodes for their status, and tells them the tenants' shares of the series. Just after a start those
 // are needed most, and partitions lack leaders. So it asks for all usage at every poll until each has had one.
-func (b *Balancer) poll(ctx context.Context, v view, allTenants bool) (statuspoll.Result, statuspoll.Groups) {
-	q := statuspoll.Request{AllTenants: allTenants || !b.wholeShares, Shares: b.shares}
+func (b *Balancer) poll(ctx context.Context, v view, allTenants bool, widths map[string]int) (statuspoll.Result, statuspoll.Groups) {
+	q := statuspoll.Request{AllTenants: allTenants || !b.wholeShares, Shares: b.shares, Widths: widths}
 	reports := statuspoll.Poll(ctx, b.cfg.Network, v.members, q)
 	groups := reports.Groups()
 	whole := true
@@ -169,40 +159,4 @@ func (b *Balancer) poll(ctx context.Context, v view, allTenants bool) (statuspol
 		b.shares, b.wholeShares = groups.Shares(), whole
 	}
 	return reports, groups
-}
-
-// reshard fences a tenant's partitions, and records the resulting span in the catalog. A fenced partition rejects
-// writes until all the others are fenced too, so it begins only if every partition has a leader.
-func (b *Balancer) reshard(ctx context.Context, v view, t *tenant.Tenant) error {
-	partitions := t.Layout.Partitions()
-	if slices.ContainsFunc(partitions, func(p model.Partition) bool { return v.groups[multiraft.Group(p)].Leader == 0 }) {
-		return nil
-	}
-	resharded, err := b.cfg.Catalog.Resharded(ctx, t)
-	if err != nil {
-		return fmt.Errorf("resharding tenant %s: %w", t.ID, err)
-	}
-	span := resharded.Layout.Spans[len(t.Layout.Spans)]
-	b.cfg.Logger.Info("resharding a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From))
-	return b.cfg.Catalog.Apply(ctx, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
-}
-
-// finishedReshardings returns a change for each span whose start the tenant's watermark has caught up with. The
-// change marks the span as settled, after which intakes stop telling the old partitions about the moved series.
-func (b *Balancer) finishedReshardings(ctx context.Context) (changes []catalog.Change) {
-	ctx, cancel := context.WithTimeout(ctx, caughtUpTimeout)
-	defer cancel()
-	for _, t := range b.cfg.Catalog.Tenants() {
-		for _, span := range t.Layout.Spans[1:] {
-			if span.Settled != 0 || ctx.Err() != nil {
-				continue
-			}
-			span.Settled = b.cfg.CaughtUp(ctx, t, span.From)
-			if span.Settled != 0 {
-				b.cfg.Logger.Info("a tenant has caught up with its resharding", "tenant", t.ID, "partitions", span.ShardSize)
-				changes = append(changes, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
-			}
-		}
-	}
-	return changes
 }

@@ -71,16 +71,18 @@ type view struct {
 }
 
 // A policy decides what to change. It has no clock or network. Its only state is how long each node has been
-// silent, how long each tenant has been large, and the smoothed load of each partition.
+// silent, how long each tenant has been large, which reshardings are due, and the smoothed load of each partition.
 type policy struct {
 	deadAfter time.Duration
 	silent    map[rpc.NodeID]time.Duration
 	large     map[string]time.Duration
 	load      load
+	wishes    map[string]wish
+	waits     map[string]*wait
 }
 
 func newPolicy(deadAfter time.Duration) *policy {
-	return &policy{deadAfter: deadAfter, load: load{}}
+	return &policy{deadAfter: deadAfter, load: load{}, waits: map[string]*wait{}}
 }
 
 // members returns the changes of member state: a node that has been silent for too long becomes Dead, a Dead one
@@ -130,14 +132,14 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 			inService++
 		}
 	}
-	loads := j.load.weights(v.cluster.Partitions)
+	loads, avoided := j.load.weights(v.cluster.Partitions), j.avoided(v)
 	groups := make([]placement.Group, v.cluster.Partitions+1)
 	for i := range groups {
 		id := groupAt(i, v.cluster.Partitions)
 		want := v.placements[id]
 		is := v.groups[id]
 		g := placement.Group{
-			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: loads[id], Leaderless: is.Leader == 0,
+			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: loads[id], Leaderless: is.Leader == 0, Avoid: avoided[id],
 		}
 		if id == catalog.Group {
 			g.Replicas, g.Urgent = min(catalogReplicas(inService), v.mostCatalogReplicas()), true

@@ -25,15 +25,21 @@ const (
 	narrow = 8
 )
 
-// reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
-// has at most half of what is too many.
+// A wish is a shard size that a tenant gets once there is room. The generation keeps it from a later tenant of the name.
+type wish struct {
+	generation uint64
+	shardSize  int
+}
+
+// reshardings returns the shard sizes that the tenants which have stayed large should get. It doubles the size until each
+// partition has at most half of what is too many.
 //
 // A tenant that is growing into a raised limit does not wait, since resharding costs more with every series. Once it
 // has outgrown the default limit, it gets the size that forecast returns for it.
-func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id string) int, elapsed time.Duration) (changes []catalog.Change) {
+func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id string) int, elapsed time.Duration) map[string]wish {
+	wishes := map[string]wish{}
 	reshard := func(t *tenant.Tenant, shardSize int) {
-		overrides := catalog.ShardSizeOverride(min(shardSize, v.cluster.Partitions))
-		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+		wishes[t.ID] = wish{t.Generation, min(shardSize, v.cluster.Partitions)}
 	}
 	defaultLimit := tenant.Defaults().MaxSeries
 	large := map[string]time.Duration{}
@@ -69,22 +75,37 @@ func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id 
 		reshard(t, shardSize)
 	}
 	j.large = large
-	return changes
+	return wishes
 }
 
-// isCramped reports whether one of a tenant's nodes is short of memory, while a node that it does not use has room.
+// isCramped reports whether a tenant has filled one of its nodes, while a node that it does not use has room. A node that
+// its neighbours have filled does not count, since resharding it would not end their burst.
 func (v view) isCramped(t *tenant.Tenant) bool {
 	own := map[rpc.NodeID]bool{}
 	short := false
 	for _, p := range t.Layout.Partitions() {
 		for _, id := range v.placements[multiraft.Group(p)].Voters {
-			own[id], short = true, short || v.reports[id].ShortOfMemory
+			own[id], short = true, short || (v.reports[id].ShortOfMemory && v.holdsMost(t.ID, id))
 		}
 	}
 	return short && slices.ContainsFunc(v.members, func(m catalog.Member) bool {
 		report, answered := v.reports[m.ID]
 		return answered && m.State == catalog.Active && m.Has(catalog.Storage) && !own[m.ID] && !report.ShortOfMemory
 	})
+}
+
+// holdsMost reports whether a tenant has over half of a node's series.
+func (v view) holdsMost(id string, node rpc.NodeID) bool {
+	own, all := 0, 0
+	for g, p := range v.placements {
+		if slices.Contains(p.Voters, node) {
+			own += v.groups[g].Usage[id].Series
+			for _, u := range v.groups[g].Usage {
+				all += u.Series
+			}
+		}
+	}
+	return 2*own > all
 }
 
 func (v view) totalSeries() (total int) {

@@ -32,6 +32,10 @@ type Request struct {
 	Last       string `json:"last,omitempty"`
 	// Shares asks for nothing. It passes on what an earlier poll has found.
 	Shares Shares `json:"shares,omitzero"`
+	// Widths asks leaders for the Forecast of resharding some tenants to so many partitions.
+	Widths map[string]int `json:"widths,omitempty"`
+	// Arrivals asks the nodes to keep room for the series of a resharding that is about to begin.
+	Arrivals []Arrival `json:"arrivals,omitempty"`
 }
 
 // Wants reports whether the request asks for a tenant's usage.
@@ -52,6 +56,11 @@ type Report struct {
 	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 	// ShortOfMemory says that its memory is budget.Tight, or fuller.
 	ShortOfMemory bool `json:"short_of_memory,omitempty"`
+	// MemoryBytes is its --memory, and Fullness is as in package budget. The last release reports neither.
+	MemoryBytes int64   `json:"memory_bytes,omitempty"`
+	Fullness    float64 `json:"fullness,omitempty"`
+	// Waits is reported by the catalog's leader alone.
+	Waits []Wait `json:"waits,omitempty"`
 	// Overloaded says that it has had more work than it can do, for some seconds.
 	Overloaded bool `json:"overloaded,omitempty"`
 	// SlowAt is the fraction of its processors' time that it gets, if that makes it slow beside its peers.
@@ -95,6 +104,8 @@ type Replica struct {
 	DeletedAt map[string]uint64 `json:"deleted_at,omitempty"`
 	// SeriesBySpan is for those that were lately resharded. It counts the active series that each span of their layout puts here.
 	SeriesBySpan map[string][]int `json:"series_by_span,omitempty"`
+	// Forecasts answers the request's Widths.
+	Forecasts map[string]Forecast `json:"forecasts,omitempty"`
 }
 
 // Usage is what a tenant has in one or more partitions, not counting replicas.

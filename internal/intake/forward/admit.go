@@ -64,7 +64,11 @@ func (h *AppendHandler) checkAndTake(replica *partition.Replica, class Class, da
 		return throttled(p.Tenant, replica)
 	}
 	t.bytes = bytes
-	if further := furtherBytes(p, unknown); further > 0 {
+	if s.moved && len(unknown) > 0 {
+		if err := h.cfg.Memory.MayMove(p.Tenant, len(unknown), replica.Status().FullestFollower); err != nil {
+			return &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
+		}
+	} else if further := furtherBytes(p, unknown); further > 0 {
 		// The leaders of this node's other replicas may be allowing as much just now, which it will have to store too.
 		status := replica.Status()
 		further *= int64(max(1, len(status.Voters)))

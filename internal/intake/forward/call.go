@@ -183,7 +183,7 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 				item.age = now - item.reached + time.Millisecond // The message rounds it down.
 			}
 		}
-		body := appendMessage(make([]byte, 0, c.bytes+(3*len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
+		body := appendMessage(make([]byte, 0, c.bytes+(3*len(c.items)+4)*binary.MaxVarintLen32), fw.version(), c.id, c.class, c.linger, c.items)
 		response, err := fw.network.Call(rpc.WhenAsked(callCtx, func() { fw.cancelIfAbandoned(c) }), c.node, c.class.connClass(), methodAppend, body)
 		if callCtx.Err() != nil && err != nil {
 			err = context.Cause(callCtx)
@@ -349,7 +349,7 @@ func (fw *Forwarder) pingUntilAlive(ctx context.Context, node rpc.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, 3*Timeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		if _, err := fw.network.Call(ctx, node, rpc.Write, methodAppend, appendMessage(nil, 0, Live, 0, nil)); err == nil {
+		if _, err := fw.network.Call(ctx, node, rpc.Write, methodAppend, appendMessage(nil, fw.version(), 0, Live, 0, nil)); err == nil {
 			break
 		}
 		clock.Sleep(ctx, maxBackoff)

@@ -35,6 +35,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
@@ -69,6 +70,7 @@ type Config struct {
 	Network Network
 	Leaders Leaders
 	Clock   clock.Clock
+	Version func() release.Version
 	Metrics prometheus.Registerer // optional
 	// Prompt halves the time that a fleet's write takes, in a cluster too small to stagger its flushes. It is off by default
 	// because writes then take half as much processor time again. Turn it on for senders that wait for each answer, if cores
@@ -82,6 +84,7 @@ type Forwarder struct {
 	network  Network
 	leaders  Leaders
 	clock    clock.Clock
+	version  func() release.Version
 	messages prometheus.Counter
 	retries  prometheus.Counter
 	wake     wakeup.Signal
@@ -130,6 +133,8 @@ type Item struct {
 	Batch     []byte
 	// Variants is the encoded variant.List of the batch's series, or empty. None is sent before cluster version 11.
 	Variants []byte
+	// Moved says that the series which have their labels are new only to this partition, because their tenant was resharded.
+	Moved bool
 	// Tag is for the caller's own use. The Forwarder ignores it.
 	Tag int
 	Ack Ack
@@ -194,7 +199,7 @@ func (r *Request) isAbandoned(now time.Duration) bool {
 func New(cfg Config) *Forwarder {
 	metrics := promauto.With(cfg.Metrics)
 	fw := &Forwarder{
-		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock, policy: batchPolicy{prompt: cfg.Prompt},
+		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock, version: cfg.Version, policy: batchPolicy{prompt: cfg.Prompt},
 		// IDs start at random, so that a late ack from before this node restarted does not match a new message.
 		lastID: rand.Uint64() >> 1,
 		wake:   wakeup.New(), inflight: map[uint64]*call{},

@@ -99,6 +99,8 @@ type scratch struct {
 	shortened []byte
 	// term is that of the batch's partition.
 	term uint64
+	// moved is the batch's Item.Moved.
+	moved bool
 	// variants are the batch's, and writers their IDs.
 	variants variant.List
 	writers  []uint32
@@ -305,6 +307,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		data := m.batches[i]
+		s.moved = m.moved != nil && m.moved[i]
 		t, ack := h.admit(replica, m.class, data, m.variantsOf(i), s)
 		t.position, t.class = i, m.class
 		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -22,6 +23,8 @@ const (
 	withAges = 3
 	// withVariants is the version of one that also has their variants.
 	withVariants = 4
+	// withMoved, from cluster version 12, is the version of one that also has their Item.Moved.
+	withMoved = 5
 )
 
 // Class says what kind of points a batch holds. Classes travel in separate messages.
@@ -124,13 +127,16 @@ func (a *Ack) Loss() (_ Loss, ok bool) {
 }
 
 // appendMessage writes items, of which those for one partition must be next to each other.
-func appendMessage(dst []byte, id uint64, class Class, linger time.Duration, items []*Item) []byte {
+func appendMessage(dst []byte, cluster release.Version, id uint64, class Class, linger time.Duration, items []*Item) []byte {
 	v := byte(version)
 	if slices.ContainsFunc(items, func(item *Item) bool { return item.age > 0 }) {
 		v = withAges
 	}
 	if slices.ContainsFunc(items, func(item *Item) bool { return len(item.Variants) > 0 }) {
 		v = withVariants
+	}
+	if !cluster.WritesV11() && slices.ContainsFunc(items, func(item *Item) bool { return item.Moved }) {
+		v = withMoved
 	}
 	dst = append(dst, v, byte(class), byte(linger.Milliseconds()))
 	dst = codec.AppendCount(binary.AppendUvarint(dst, id), len(items))
@@ -139,8 +145,11 @@ func appendMessage(dst []byte, id uint64, class Class, linger time.Duration, ite
 		if v >= withAges {
 			dst = binary.AppendUvarint(dst, uint64(item.age.Milliseconds()))
 		}
-		if v == withVariants {
+		if v >= withVariants {
 			dst = codec.AppendBytes(dst, item.Variants)
+		}
+		if v >= withMoved {
+			dst = codec.AppendBool(dst, item.Moved)
 		}
 	}
 	return dst
@@ -156,6 +165,8 @@ type message struct {
 	ages []time.Duration
 	// variants is nil, or has each batch's Item.Variants.
 	variants [][]byte
+	// moved is nil, or has each batch's Item.Moved.
+	moved []bool
 }
 
 func (m *message) variantsOf(i int) []byte {
@@ -168,7 +179,7 @@ func (m *message) variantsOf(i int) []byte {
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	v := byte(version)
-	if len(body) > 0 && (body[0] == withAges || body[0] == withVariants) {
+	if len(body) > 0 && withAges <= body[0] && body[0] <= withMoved {
 		v = body[0]
 	}
 	r.Version(v)
@@ -182,8 +193,11 @@ func (m *message) decode(body []byte) error {
 	m.partitions = make([]model.Partition, n)
 	m.batches = make([][]byte, n)
 	m.ages = make([]time.Duration, n)
-	if m.variants = nil; v == withVariants {
+	if m.variants = nil; v >= withVariants {
 		m.variants = make([][]byte, n)
+	}
+	if m.moved = nil; v >= withMoved {
+		m.moved = make([]bool, n)
 	}
 	for i := range n {
 		m.partitions[i] = model.Partition(r.Uvarint())
@@ -191,8 +205,11 @@ func (m *message) decode(body []byte) error {
 		if v >= withAges {
 			m.ages[i] = time.Duration(min(r.Uvarint(), math.MaxInt32)) * time.Millisecond
 		}
-		if v == withVariants {
+		if v >= withVariants {
 			m.variants[i] = r.Bytes()
+		}
+		if v >= withMoved {
+			m.moved[i] = r.Bool()
 		}
 	}
 	return r.Finish()

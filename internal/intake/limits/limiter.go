@@ -291,7 +291,7 @@ func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 		if l.overlaps(span) {
 			c.maxSeries += s.MaxSeries
 		}
-		if -time.Minute < age && age < reshardBurst {
+		if age < reshardBurst {
 			c.seriesRate = 0
 		}
 	}

@@ -20,9 +20,10 @@ import (
 
 func (l *Limiter) overlaps(span tenant.Span) bool { return Overlaps(span, l.clock.Now()) }
 
-// Overlaps reports whether the partitions of the span before may still have series that have moved.
+// Overlaps reports whether the partitions of the span before may still have series that have moved. That holds from the
+// moment that the span exists, since a sender whose clock is fast crosses into it before this node's clock does.
 func Overlaps(span tenant.Span, now time.Time) bool {
-	return now.Sub(time.UnixMilli(span.From)) > -time.Minute && (span.Settled == 0 || now.Sub(time.UnixMilli(span.Settled)) < reshardOverlap)
+	return span.Settled == 0 || now.Sub(time.UnixMilli(span.Settled)) < reshardOverlap
 }
 
 // otherHomes returns the partitions in which a series may be active, apart from the one that its points are for.
@@ -51,6 +52,13 @@ type question struct {
 	ids       []byte
 	// answered says that the leader has answered.
 	answered bool
+}
+
+// Moved is nonzero at the positions of the series that are known to be active in another of the tenant's partitions.
+func (l *Limiter) Moved(ctx context.Context, t *tenant.Tenant, fresh []model.Series) []byte {
+	moved := make([]byte, len(fresh))
+	l.allowMoved(ctx, t, fresh, moved)
+	return moved
 }
 
 // allowMoved allows those of the refused series that are active in another of the tenant's partitions. It reports
