@@ -81,7 +81,7 @@ ci-real-time:
 
 ## check-cost: a 24th of Harborlight on the build of the commit OLD and on this one, side by side. BENCH has more flags for both.
 check-cost: build
-	@[ -n "$(OLD)" ] || { echo "give the commit to compare with, as in: make check-cost OLD=9bd76629"; exit 2; }
+	@[ -n "$(OLD)" ] || { echo "give the commit to compare with, as in: make check-cost OLD=f5a61808"; exit 2; }
 	rm -rf bin/old && mkdir -p bin/old/source
 	git archive -o bin/old/source.tar $(OLD) go.mod go.sum cmd internal && tar -xf bin/old/source.tar -C bin/old/source
 	go build -C bin/old/source -trimpath -buildvcs=false -o ../tidemark ./cmd/tidemark && rm -r bin/old/source*

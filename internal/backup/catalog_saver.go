@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -96,7 +97,7 @@ func (s CatalogSaver) save(ctx context.Context, life, mark uint64, last savedCat
 	}
 	began, described := time.Now(), Describe(s.Catalog, s.Ago)
 	snapshot := described.Snapshot
-	note := catalog.MarkSave{Mark: mark, Replaces: last.marks, Counted: !snapshot.Versions.Current.WritesV10()}
+	note := catalog.MarkSave{Mark: mark, Replaces: last.marks, Counted: true}
 	if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &note}); err != nil {
 		return saved, err
 	}
@@ -159,7 +160,7 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 		return saved.Catalog.SaveMarks, err
 	}
 	// A catalog that was saved before the latest recovery is no news.
-	if s.Catalog.RecoveredAt() < saved.Began.UnixMilli() && !now.Catalog.Versions.Current.WritesV10() {
+	if s.Catalog.RecoveredAt() < saved.Began.UnixMilli() {
 		found := catalog.OpenRecovery{Loss: tenant.Loss{At: s.Now().UnixMilli()}}
 		if err := s.Catalog.Apply(ctx, catalog.Change{OpenRecovery: &found}); err != nil {
 			return nil, err
@@ -186,7 +187,7 @@ func (r changingRecord) keep(ctx context.Context, b bucket.Bucket, data []byte, 
 
 func restoredParts(s catalog.Snapshot) []any {
 	var tokens []string
-	if !s.Versions.Current.WritesV10() { // The last release saves none.
+	if s.Versions.Current >= release.V11 { // Earlier versions saved none.
 		tokens = slices.Sorted(maps.Keys(s.Tokens))
 	}
 	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens}

@@ -25,9 +25,7 @@ func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, now tenant
 	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere, Expiring: t.Expiring && !keepsLonger}
 	notes.Samplings = t.Samplings.Ended(ended.UnixMilli(), func(uint64) bool { return true })
 	notes.TagKeys = t.TagKeys
-	if !r.here.Versions.Current.WritesV10() {
-		notes.TakenAt = ended.UnixMilli()
-	}
+	notes.TakenAt = ended.UnixMilli()
 	if notes.IsEmpty() {
 		return nil
 	}

@@ -90,7 +90,7 @@ func (r *restore) dateLostEdit(g *catalog.RuleGroup, presentAt int64) []string {
 
 // insertLostEdit is for one after which the group has been changed again, if only by applying the same file.
 func (r *restore) insertLostEdit(ctx context.Context, g *catalog.RuleGroup) error {
-	if !r.mayBeLostEdit(g) || r.here.RevisionBefore(g) < 0 || r.here.Versions.Current.WritesV10() {
+	if !r.mayBeLostEdit(g) || r.here.RevisionBefore(g) < 0 {
 		return nil
 	}
 	return r.sendGroup(ctx, g, client.EditedAtHeader, fmt.Sprint(g.UpdatedAt), client.SupersededHeader, "true")
@@ -99,9 +99,6 @@ func (r *restore) insertLostEdit(ctx context.Context, g *catalog.RuleGroup) erro
 // leaveToRestoredRecords tells a tenant's groups which of their owed windows may have had a text that is gone. A backup keeps a text only
 // until its windows have been evaluated, so it has their records instead. Another text would record other series beside those.
 func (r *restore) leaveToRestoredRecords(ctx context.Context, id string) error {
-	if r.here.Versions.Current.WritesV10() {
-		return nil
-	}
 	here, saved := revisionsByName(r.here.Snapshot, id), revisionsByName(r.Catalog, id)
 	for _, item := range slices.Sorted(maps.Keys(here)) {
 		g, until := here[item][0], textIsGoneUntil(here[item], saved[item], r.Began.UnixMilli())

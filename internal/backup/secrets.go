@@ -80,11 +80,8 @@ var errPlain = errors.New("the cluster has neither --secrets-key nor --admin-tok
 // areLeftOut reports whether there was no key, so that only the names of the tenants have been kept.
 func (e *Encrypted) areLeftOut() bool { return e != nil && len(e.Data) == 0 }
 
-// encryptSecrets leaves them out if there is no key. It does nothing while the last release may have to read the manifest.
+// encryptSecrets leaves them out if there is no key.
 func (m *Manifest) encryptSecrets(key SecretsKey) error {
-	if m.Catalog.Versions.Current.WritesV10() {
-		return nil
-	}
 	s := secrets{Pagers: m.Catalog.Pagers, URLs: map[string]json.RawMessage{}}
 	m.Catalog.Pagers = nil
 	m.editOverrides(func(id string, overrides tenant.Overrides) tenant.Overrides {
@@ -145,9 +142,6 @@ func (m *Manifest) editOverrides(edit func(id string, _ tenant.Overrides) tenant
 // protectSecrets encrypts a backup's secrets with the operator's key, or else with its cluster's. Without either it fails,
 // unless the operator or the node allows plain ones.
 func (m *Manifest) protectSecrets(ctx context.Context, from client.Cluster, o Options) error {
-	if m.Catalog.Versions.Current.WritesV10() {
-		return nil // The node may be of the last release, which has no key.
-	}
 	how := Secrecy{Key: KeyOf(o.SecretsKey)}
 	if how.Key == nil {
 		if err := get(ctx, from, secretsKeyPath, &how); err != nil {

@@ -25,12 +25,6 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		}
 	}
 	revoked, tokens := r.revocationsToAdopt(isRestored), r.tokensToAdopt(isRestored)
-	if r.here.Versions.Current.WritesV10() {
-		if len(tokens) > 0 && r.here.InitialCluster.Cluster.ID != r.Catalog.InitialCluster.Cluster.ID {
-			r.leaveOut("%d tokens; finalize the cluster's upgrade, and restore again", len(tokens))
-		}
-		return nil
-	}
 	var changes []catalog.AdoptSenders
 	for some := range slices.Chunk(awaited, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})

@@ -31,7 +31,7 @@ type loadedList struct {
 // accountForLists calls load, which sends the points.
 func (r *bucketRestore) accountForLists(ctx context.Context, load func() error) error {
 	var status losses.Status
-	if r.isSameCluster() && !r.here.Versions.Current.WritesV10() {
+	if r.isSameCluster() {
 		// The lists are then all in place before any is read.
 		for began := time.Now(); ; {
 			if err := get(ctx, r.to, "/admin/recovery", &status); err != nil {

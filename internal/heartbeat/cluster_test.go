@@ -64,7 +64,6 @@ type node struct {
 	skew       atomic.Int64 // of the wall clock
 	slept      atomic.Int64 // what monotonic time has missed
 	overloaded atomic.Bool
-	writesV10  atomic.Bool
 	// slowRounds is how long its Proposer takes to begin a round, and slowAnswers how long its answers are on their way.
 	slowRounds, slowAnswers atomic.Int64
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
@@ -233,7 +232,7 @@ func (n *node) start() {
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
-		CatchUp: n.catchUp, Overloaded: n.overloaded.Load, WritesV10: n.writesV10.Load,
+		CatchUp: n.catchUp, Overloaded: n.overloaded.Load,
 	}
 	if n.intake {
 		cfg.Time = n.time

@@ -77,13 +77,13 @@ func (s *Sender) takeNews(hb watermark.Heartbeat, full bool) news {
 		hb.Epoch, hb.Resumes = s.epoch, 0
 	}
 	s.lastSent, s.pausedSince = hb.At, 0
-	tr, coarse := s.tracker, !s.cfg.WritesV10()
+	tr := s.tracker
 	n := news{
 		pace: s.pace(hb), probes: s.countProbes(), senders: s.time.testimony(),
 		claims: make(map[rpc.NodeID]partitionSet, len(s.peers)), silent: maps.Clone(s.silent), beyondReach: s.beyondReach(),
 	}
-	allRefused := tr.most.review(hb.At, coarse)
-	tr.queues.coarse, tr.queues.allRefused = coarse, tr.most.holds
+	allRefused := tr.most.review(hb.At)
+	tr.queues.allRefused = tr.most.holds
 	tr.queues.update(hb.At, n.probes.bypassed && s.probes.answeredAt != 0)
 	for f := range tr.active {
 		s.hear(f, hb.At)
@@ -108,7 +108,7 @@ func (s *Sender) pace(hb watermark.Heartbeat) int {
 		s.overloadedUntil = s.mono() + calmAfter
 	}
 	switch {
-	case hb.Goodbye || s.cfg.WritesV10():
+	case hb.Goodbye:
 		return noBound
 	case s.mono() < s.overloadedUntil:
 		return 1

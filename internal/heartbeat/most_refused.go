@@ -57,7 +57,7 @@ func (m *mostRefused) noteEnd(tenant string) {
 func (m *mostRefused) areMany() bool { return max(len(m.recent), len(m.earlier)) >= manyTenants }
 
 // review decides for the time until the next heartbeat, and reports whether this one has the hold.
-func (m *mostRefused) review(now int64, allowed bool) bool {
+func (m *mostRefused) review(now int64) bool {
 	refused := 0
 	for tenant := range m.sample {
 		_, recently := m.recent[tenant]
@@ -66,7 +66,7 @@ func (m *mostRefused) review(now int64, allowed bool) bool {
 		}
 	}
 	held := m.holds
-	m.holds = allowed && m.refusals > fewRefusals && refused > fewRefusals && 2*refused > len(m.sample)
+	m.holds = m.refusals > fewRefusals && refused > fewRefusals && 2*refused > len(m.sample)
 	m.refusals, m.sample = 0, nil
 	if now >= m.turnedAt+refusedMemory {
 		m.recent, m.earlier, m.turnedAt = nil, m.recent, now

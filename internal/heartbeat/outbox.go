@@ -24,7 +24,7 @@ const (
 	// A batch of up to manyHolds goes out at once, and a larger one in parts of holdsPerPart. A node that has processor
 	// time to spare sends idlePace times as many.
 	manyHolds, holdsPerPart, idlePace = 1000, 400, 4
-	// noBound is the pace of an intake's last heartbeat, and of cluster version 10, which has no Through.
+	// noBound is the pace of an intake's last heartbeat.
 	noBound = math.MaxInt
 	// Those numbers are for holds with up to usualPartitions each.
 	usualPartitions = 8

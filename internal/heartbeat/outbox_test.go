@@ -105,13 +105,13 @@ func TestAnIntakeThatIsLostDuringTheStagesIsAwaitedAgainAtOnce(t *testing.T) {
 
 func TestOnlyALargeHeartbeatOfAnOverloadedIntakeIsSentInStages(t *testing.T) {
 	for name, test := range map[string]struct {
-		holds                 int
-		overloaded, writesV10 bool
+		holds      int
+		overloaded bool
 	}{
-		"few holds": {900, true, false}, "idle processors": {3200, false, false}, "cluster version 10": {3200, true, true},
+		"few holds": {900, true}, "idle processors": {3200, false},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			c := newCrowd(t, test.holds, func(c *cluster) { c.nodes[0].writesV10.Store(test.writesV10) })
+			c := newCrowd(t, test.holds, func(*cluster) {})
 			c.busy.overloaded.Store(test.overloaded)
 			c.run(5 * sec)
 			require.Less(t, c.longestLag(), 2*sec, name)

@@ -47,8 +47,6 @@ type ProposerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
 	IsTokenDeleted func(token string) bool
-	// WritesV10 is the cluster version's. Nil means false.
-	WritesV10 func() bool
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -108,9 +106,6 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
-	}
-	if cfg.WritesV10 == nil {
-		cfg.WritesV10 = func() bool { return false }
 	}
 	if cfg.IsTokenDeleted == nil {
 		cfg.IsTokenDeleted = func(string) bool { return false }
@@ -248,9 +243,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.ledRounds++
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = round.haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
-	if round.version = release.V10; !p.cfg.WritesV10() {
-		round.version, round.leaps = release.V11, p.cfg.Time.Timeline().Then(round.now).Leaps
-	}
+	round.version, round.leaps = release.V11, p.cfg.Time.Timeline().Then(round.now).Leaps
 	p.findGone(ctx, round)
 	p.findMoved(ctx, round, result.led)
 
@@ -276,9 +269,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		case <-wait.Done():
 		}
 	}
-	if result.awaited = awaitedBy(result.led); round.version >= release.V11 {
-		result.turnout = turnoutOf(result.led)
-	}
+	result.awaited, result.turnout = awaitedBy(result.led), turnoutOf(result.led)
 	return round.now
 }
 

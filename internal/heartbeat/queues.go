@@ -76,8 +76,8 @@ type queues struct {
 	// Requests may have timed out in a queue, which began at overflowSince, until overflowAt.
 	overflowSince, overflowAt int64
 	judgedAt, forgotAt        int64
-	// coarse says that the cluster version allows holds for all tenants, and allRefused that an AllRefused stands.
-	coarse, allRefused bool
+	// allRefused says that an AllRefused stands.
+	allRefused bool
 }
 
 func newQueues() queues {
@@ -286,7 +286,7 @@ func (qs *queues) reach(w *writer, now int64) (from int64, why string) {
 func (qs *queues) holds(now int64) (due []*pendingHold) {
 	switch {
 	case len(qs.byAddress) == 0 && !qs.answers.areSlow() && now > qs.overflowAt+writerMemory:
-	case qs.coarse && (qs.common.stands(now) || qs.isCommon()):
+	case qs.common.stands(now) || qs.isCommon():
 		due = qs.commonHolds(now)
 	default:
 		for _, w := range qs.writers {

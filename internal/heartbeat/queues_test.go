@@ -71,6 +71,9 @@ func (c *crowd) fallBehind(tenants int) {
 }
 
 func (c *crowd) countHeld() (count int) {
+	if c.held[""].Until > c.now { // That hold is for all tenants.
+		return len(c.tenants)
+	}
 	for _, h := range c.held {
 		if h.Until > c.now {
 			count++

@@ -61,8 +61,6 @@ type SenderConfig struct {
 	ExternalURL string
 	Probe       Probe
 	Partitions  int
-	// WritesV10 is the cluster version's. Nil means false.
-	WritesV10 func() bool
 	// Seed is the cluster's, for hashing series.
 	Seed      uint64
 	Placement Placement
@@ -155,9 +153,6 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	if cfg.Overloaded == nil {
 		cfg.Overloaded = func() bool { return false }
-	}
-	if cfg.WritesV10 == nil {
-		cfg.WritesV10 = func() bool { return false }
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock)

@@ -84,7 +84,7 @@ type cluster struct {
 
 func (c *cluster) clusterVersion() release.Version {
 	if c.unfinalized.Load() {
-		return release.V10
+		return release.V11
 	}
 	return release.Supported().Newest
 }

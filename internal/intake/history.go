@@ -23,8 +23,6 @@ func (in *Intake) senderTag(r *request, newest int64) model.SenderTag {
 	switch {
 	case !r.Backfill:
 		return r.SenderTag
-	case in.version().WritesV10():
-		return model.BackfillTag
 	case r.tenant.Settings.MaxSeries > 0 && shard.WritesHistory(model.HistoryTag, newest, in.now().UnixMilli()):
 		r.tenant = new(*r.tenant)
 		r.tenant.Settings.MaxSeries = 0

@@ -32,19 +32,18 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 	t, key := r.tenant, tenant.LearnedKey(a.Host)
 	stamps := in.stampsFor(r, a)
 	stamped := len(stamps) > 0
-	if keys := a.Keys; !in.version().WritesV10() {
-		if stamped {
-			keys.OfHosts = nil
-		}
-		if err := in.noteKeys(ctx, t, keys); err != nil {
-			return unstoredTags(err)
-		}
+	keys := a.Keys
+	if stamped {
+		keys.OfHosts = nil
+	}
+	if err := in.noteKeys(ctx, t, keys); err != nil {
+		return unstoredTags(err)
 	}
 	known := t.Learned[key]
 	changes := t.Settings.DatadogHostTags && !slices.Equal(known.Tags, stamps)
 	// Once any host's tags are joined, each announcement is stored, since it may have to end an earlier one.
 	// So is one that changes stamps, for checkStamps.
-	joins := !in.version().WritesV10() && (len(t.TagKeys.OfHosts) > 0 || changes || (!stamped && len(a.Keys.OfHosts) > 0))
+	joins := len(t.TagKeys.OfHosts) > 0 || changes || (!stamped && len(a.Keys.OfHosts) > 0)
 	if joins {
 		if err := in.storeAnnouncement(ctx, t, a); err != nil {
 			return err
@@ -77,7 +76,7 @@ func (in *Intake) stampsFor(r *request, a *decode.Announcement) []string {
 		return nil
 	case bytes.Equal(decode.AnnouncementOf(a.Host, known, &rules).Info, a.Info):
 		return known
-	case in.version().WritesV10() || in.tags.SelectsByStored(t, a.Keys.OfHosts):
+	case in.tags.SelectsByStored(t, a.Keys.OfHosts):
 		return a.Tags
 	}
 	return nil
@@ -104,9 +103,6 @@ func (in *Intake) noteKeys(ctx context.Context, t *tenant.Tenant, keys tenant.Ta
 
 // noteRepeated must precede the storing of series that have several values for some keys, or a matcher would miss them.
 func (in *Intake) noteRepeated(ctx context.Context, keys []string, r *request) error {
-	if in.version().WritesV10() {
-		return nil
-	}
 	r.Task.StepAside()
 	r.Task = nil
 	err := in.noteKeys(ctx, r.tenant, tenant.TagKeys{Repeated: keys})
@@ -134,9 +130,6 @@ func (in *Intake) noteImported(ctx context.Context, batch []model.Series, r *req
 	}
 	if keys.Len() == 0 {
 		return nil
-	}
-	if in.version().WritesV10() {
-		return decode.Invalid(errors.New("the tags of Datadog's hosts cannot be joined until the upgrade is finalized; run `tidemark upgrade finalize`"))
 	}
 	r.Task.StepAside()
 	r.Task = nil

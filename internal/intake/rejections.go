@@ -104,7 +104,7 @@ func (in *Intake) noteDoubts(ctx context.Context, r *request, job *job) error {
 	if len(job.rivalled.Metrics) > 0 {
 		rivalled = new(job.rivalled.Union(*cmp.Or(rivalled, &job.rivalled)))
 	}
-	if (rivalled == nil && len(job.repeated.Metrics) == 0) || in.noteRejected == nil || in.version().WritesV10() {
+	if (rivalled == nil && len(job.repeated.Metrics) == 0) || in.noteRejected == nil {
 		return nil
 	}
 	// A call follows that may block, so the request is no part of a convoy.

@@ -37,7 +37,7 @@ func (in *Intake) noteFlush(r *request, b *decode.Builder) {
 	if !r.Datadog || !t.Settings.DatadogHostTags {
 		return
 	}
-	mayBeRenamed := b.SignHasOtherTags || (r.Pace == tenant.DatadogPace() && in.lacksNotes(r))
+	mayBeRenamed := b.SignHasOtherTags || (r.Pace == tenant.DatadogPace() && r.unconfirmed)
 	if len(t.Learned)+len(t.TagKeys.OfHosts) == 0 && !mayBeRenamed {
 		return
 	}

@@ -80,9 +80,6 @@ func isOf(host string, s *model.Series) bool { return string(s.Labels.Get(model.
 
 // settleStamps comes between the decoding of a request and its storing.
 func (in *Intake) settleStamps(ctx context.Context, j *job, r *request) error {
-	if in.version().WritesV10() {
-		return nil
-	}
 	if err := in.followAgent(ctx, j, r); err != nil {
 		return err
 	}
@@ -179,7 +176,7 @@ func (in *Intake) restamp(ctx context.Context, r *request, host string, stamps [
 }
 
 func (in *Intake) mustSetApart(l tenant.Learned) bool {
-	return len(l.Tags) > 0 && l.ApartFrom == 0 && !in.version().WritesV10()
+	return len(l.Tags) > 0 && l.ApartFrom == 0
 }
 
 // lastAnnounced returns the series of model.HostInfoMetric that holds now, for those of some hosts that have one.

@@ -203,7 +203,7 @@ func (in *Intake) beginStoring(ctx context.Context, j *job, r *request) {
 	r.storing.cancelIfGone, r.storing.reached = r.CancelIfGone, r.reached
 	j.shedder, j.keeper = shedder{in, j, r}, &j.shedder
 	j.request.Sender, j.request.Task, j.mayPause = r.storing, r.Task, r.mayPause(j)
-	j.hasVariants = j.builder.HasVariants && !r.Backfill && !in.version().WritesV10()
+	j.hasVariants = j.builder.HasVariants && !r.Backfill
 	if !j.covered {
 		// A retry is known by its first series.
 		r.notePoints(&j.builder)

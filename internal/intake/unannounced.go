@@ -41,8 +41,6 @@ func (r *request) sharedTags(b *decode.Builder) map[string][]succession.Tag {
 	return shared
 }
 
-func (in *Intake) lacksNotes(r *request) bool { return r.unconfirmed || in.version().WritesV10() }
-
 // isJustRenamed reports whether some host of the flush has been seen to have new tags that it had not announced.
 func (r *request) isJustRenamed() bool {
 	for host := range r.flush.hosts {
@@ -81,7 +79,7 @@ func (in *Intake) endUnannounced(ctx context.Context, r *request) error {
 
 // noteRenamed returns once the other nodes have heard.
 func (in *Intake) noteRenamed(ctx context.Context, r *request, hosts tenant.LearnedLabels) error {
-	if len(hosts) == 0 || in.lacksNotes(r) {
+	if len(hosts) == 0 || r.unconfirmed {
 		return nil
 	}
 	err := in.learner.learn(ctx, r.tenant, func(ctx context.Context) error { return in.tags.Learn(ctx, r.tenant, hosts, in.now().UnixMilli()) })

@@ -360,14 +360,3 @@ func TestWritersAreToldApartBesideSeriesThatALimitLeavesOut(t *testing.T) {
 		require.Len(t, stored[`{__name__="all_jobs_count"}`], 12)
 	})
 }
-
-func TestNoWriterIsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.unfinalized.Store(true) // A leader of the last release could not read a message with variants.
-		h := &writerHistory{cluster: c, likeness: likenesses()["field"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
-			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
-		h.stream(0, 0, 2*minute, 10*second, 1, 0)
-		h.stream(1, 1, 2*minute, 10*second, 1, 0)
-		h.requireAllAccepted(t)
-	})
-}

@@ -25,7 +25,7 @@ func (r *Replica) Epochs() shard.Epochs {
 
 // proposeEpoch precedes every proposal until the log has the epoch. An entry may be lost with a leadership, and a repeat does nothing.
 func (r *Replica) proposeEpoch(host Host) {
-	if r.epochs.hasOwn.Load() || r.set.ClusterVersion().WritesV10() {
+	if r.epochs.hasOwn.Load() {
 		return
 	}
 	host.Propose(multiraft.Group(r.id), binary.AppendUvarint(newEntry(kindEpoch, binary.MaxVarintLen64), r.opening), func(any, error) {})

@@ -49,7 +49,7 @@ func (r *Replica) ProposeWriteIn(period uint64, via uint32, batches [][]byte, do
 		capacity += binary.MaxVarintLen32 + len(p)
 	}
 	var entry []byte
-	if period == 0 || r.set.ClusterVersion().WritesV10() {
+	if period == 0 {
 		entry = newEntry(kindWrite, capacity)
 	} else {
 		entry = binary.AppendUvarint(newEntry(kindWriteInPeriod, capacity), period)

@@ -56,7 +56,7 @@ func (e *Engine) isSmall(tenant string, tasks []scan.Task) bool {
 
 // beginProbe sends the probe. It waits for the answers unless the read is likely to go ahead of them.
 func (r *read) beginProbe(ctx context.Context) error {
-	if !r.options.looksSmall || r.tenant == nil || r.readIndexes != nil || r.cfg.ClusterVersion().WritesV10() || !r.aheadBudget.allows() {
+	if !r.options.looksSmall || r.tenant == nil || r.readIndexes != nil || !r.aheadBudget.allows() {
 		return r.probe(ctx)
 	}
 	partitions := r.tenant.Layout.Partitions()

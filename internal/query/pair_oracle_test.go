@@ -189,8 +189,8 @@ func TestAPairAnswersAsAHalfThatMissedNothingWouldAlone(t *testing.T) {
 		options   query.Options
 	}{
 		{name: "a graph"}, {name: "a rule", options: asRule}, {name: "resharded", resharded: true},
-		{name: "during an upgrade", version: release.V10},
-		{name: "resharded during an upgrade", version: release.V10, resharded: true},
+		{name: "during an upgrade", version: release.V11},
+		{name: "resharded during an upgrade", version: release.V11, resharded: true},
 	}
 	for seed := range *pairSeeds * len(settings) {
 		setting := settings[seed%len(settings)]

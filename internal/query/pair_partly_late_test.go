@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -103,15 +101,5 @@ func TestALateHalfHoldsNothingOfAnotherPairThatHasOnlyItsNamesake(t *testing.T) 
 	p.send("x", "alone", p.other, risingCounter, scrapeTimes(15, 4, 200)...)
 	pages, lagging := p.earlyPass("time() - timestamp(x) > 30")
 	require.Empty(t, pages)
-	require.Zero(t, lagging)
-}
-
-func TestNoHalfIsPassedOverUntilTheUpgradeIsFinalized(t *testing.T) {
-	p := newPairedNode(t)
-	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Version: release.V10})
-	p.AddTenant("t", func(*tenant.Settings) {})
-	p.sendPartlyLate(rand.New(rand.NewPCG(12, 0)), 10, p.preferred)
-	pages, lagging := p.earlyPass("x != y")
-	require.NotEmpty(t, pages)
 	require.Zero(t, lagging)
 }

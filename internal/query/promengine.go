@@ -53,11 +53,7 @@ func newSandboxes(cfg Config, memory *budget.Pool) *sandboxes {
 // fallBack answers a query whose data the kernels could not take. The usual cause is native
 // histograms, whose rates the nodes can still add up. Failing that, the engine gets all the points.
 func (r *read) fallBack(ctx context.Context, text string, s span) (value parser.Value, warnings annotations.Annotations, err error) {
-	histograms := promengine.HistogramSumsAndQuantiles
-	if r.cfg.ClusterVersion().WritesV10() {
-		histograms = promengine.HistogramSums
-	}
-	for _, pushDown := range []promengine.PushDown{histograms, promengine.NoPlans} {
+	for _, pushDown := range []promengine.PushDown{promengine.HistogramSumsAndQuantiles, promengine.NoPlans} {
 		r.stats.Series = 0
 		r.stats.Points, r.stats.KeptPoints = 0, 0
 		value, warnings, err = r.evaluateWithEngine(ctx, text, s, pushDown)

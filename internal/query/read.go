@@ -491,7 +491,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
 	q.Raw = q.Raw || (!r.options.Estimate && !r.tenant.Settings.EstimateLongQueries && q.Estimates())
-	q.FollowsTargets = !r.cfg.ClusterVersion().WritesV10()
+	q.FollowsTargets = true
 	if len(r.lateHalves) > 0 {
 		q.LateHalves, q.LateAfter = r.lateHalves, r.options.Outlook.Tenant
 	}

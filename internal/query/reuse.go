@@ -53,7 +53,7 @@ func (r *read) mayKeep(minT int64) bool {
 
 // standingRevision returns the Revision of a request for some tasks.
 func (r *read) standingRevision(tasks []scan.Task) *uint64 {
-	if len(tasks) == 0 || r.cfg.ClusterVersion().WritesV10() || slices.ContainsFunc(tasks, func(t scan.Task) bool { return !r.mayKeep(t.MinT) }) {
+	if len(tasks) == 0 || slices.ContainsFunc(tasks, func(t scan.Task) bool { return !r.mayKeep(t.MinT) }) {
 		return nil
 	}
 	return &r.tenant.Revision

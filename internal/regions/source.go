@@ -121,7 +121,7 @@ func (s *Source) Hello(ctx context.Context) (Hello, error) {
 			hello.Tenants[t.ID] = t.Generation
 		}
 	}
-	return hello, c.CheckRegions()
+	return hello, nil
 }
 
 // decode reads a standby's request, which names the cluster that it is meant for.

@@ -41,15 +41,15 @@ func NotBefore() time.Time { return time.Date(2026, time.January, 1, 0, 0, 0, 0,
 // A Version is a cluster version: a set of formats that all nodes of a cluster can read.
 type Version int
 
-// These versions are no longer written. The files named v8_*.go and v9_*.go read and apply what they have stored.
+// These versions are no longer written. The files named v8_*.go to v10_*.go read and apply what they have stored.
 const (
-	V8 Version = 8
-	V9 Version = 9
+	V8  Version = 8
+	V9  Version = 9
+	V10 Version = 10
 )
 
 // The cluster versions whose formats this build writes.
 const (
-	V10 Version = 10
 	// V11 is the version of the last release, from which an upgrade rolls.
 	V11 Version = 11
 	// V12 has every format that is new in this release.
@@ -59,9 +59,6 @@ const (
 // WritesV11 reports whether a node must still write the last release's formats, and behave as that release does
 // wherever replicas must agree. It is the one switch in front of the code in the files named v11_*.go.
 func (v Version) WritesV11() bool { return v < V12 }
-
-// WritesV10 reports whether the cluster is below the last release's version.
-func (v Version) WritesV10() bool { return v < V11 }
 
 // A Range is the cluster versions at which a build can run, both ends included.
 type Range struct {

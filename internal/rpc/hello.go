@@ -19,7 +19,7 @@ import (
 const protocolVersion = 9
 
 // exclusiveVersion is the same protocol under a number that older releases turn away. See Config.RefusesOlder.
-const exclusiveVersion = 12
+const exclusiveVersion = 13
 
 // callerSpeaksAnother begins every release's refusal of an unknown protocol version.
 const callerSpeaksAnother = "the caller speaks peer protocol"

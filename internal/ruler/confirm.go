@@ -22,9 +22,8 @@ type confirmWait struct {
 	cause                          *rules.Unconfirmed
 }
 
-// confirmation is zero until an upgrade is finalized, since a tenant can turn it off only then.
 func (s *step) confirmation() rules.Confirmation {
-	if s.cfg.writesV10() || s.tenantGroups.entries[s.id] == nil {
+	if s.tenantGroups.entries[s.id] == nil {
 		return rules.Confirmation{}
 	}
 	c := rules.NewConfirmation(&s.outlook, s.tenant.Settings.Confirm(), s.tenant.Settings.Lateness())

@@ -128,7 +128,6 @@ func TestADeadHostPagesOnceItsGapIsConfirmedAndNoLater(t *testing.T) {
 		"without confirmation":      {gone, func(w *world) { w.tenant.Settings.ConfirmSeconds = new(0.0) }, 155},
 		"with its own":              {gone, func(w *world) { w.tenant.Settings.ConfirmSeconds = new(200.0) }, 300},
 		"with a shorter horizon":    {gone, func(w *world) { w.tenant.Settings.RetryHorizonSeconds = 60 }, 175},
-		"until it is finalized":     {gone, func(w *world) { w.unfinalized.Store(true) }, 155},
 		"a long for loses nothing":  {gone + ", for: 80s", func(*world) {}, 235},
 		"a stale marker is a value": {`expr: 'absent_over_time(ends[40s])'`, func(*world) {}, 155},
 	} {

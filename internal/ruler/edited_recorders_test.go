@@ -160,9 +160,9 @@ func TestASeriesThatEndsAsItsChainOfRecordersIsRenamedIsMarkedStale(t *testing.T
 }
 
 // deleteBesideANewSlowRecorder runs until 35 s. Busy breaches from 40 s on, and the slow recorder begins at 160 s unless it is anchored.
-func deleteBesideANewSlowRecorder(t *testing.T, unfinalized bool) *world {
+func deleteBesideANewSlowRecorder(t *testing.T, unanchored bool) *world {
 	w := newWorld(t, "http://a")
-	w.unfinalized.Store(unfinalized)
+	w.unanchored.Store(unanchored)
 	w.send(`load 0-40=0 40-900=1`)
 	w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 	w.load(`{name: reader, interval: 2s, rules: [{alert: Burn, expr: slo > 0}, {alert: Gone, expr: absent(slo)}, {alert: Busy, expr: sum(load) > 0}]}`, 1)
@@ -196,10 +196,10 @@ func TestARuleThatIsReplacedInTwoStepsLeavesNoGap(t *testing.T) {
 	replaceInTwoSteps(t, false, ` 3\ds=stale`) // The new group is anchored, and has begun by then.
 }
 
-func replaceInTwoSteps(t *testing.T, unfinalized bool, end string) {
+func replaceInTwoSteps(t *testing.T, unanchored bool, end string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
-		w.unfinalized.Store(unfinalized)
+		w.unanchored.Store(unanchored)
 		w.send(`load 0-900=1`)
 		w.load(`{name: a, interval: 2s, rules: [{record: slo, expr: sum(load), labels: {slo: a}}]}`, 0)
 		w.load(`{name: other, interval: 2s, rules: [{record: slo, expr: min(load), labels: {slo: other}}]}`, 1)

@@ -133,7 +133,7 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 			}
 			role := announce.RoleOfReplica(reports[t.ID].speaker == s.cfg.Network.Self())
 			h.final[t.ID] = len(outlooks[i].Waits) == 0
-			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present(), !s.cfg.writesV10()) {
+			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present()) {
 				h.roles[noticeKey{t.ID, string(a.Labels)}] = role
 				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID], Alert: a})
 			}
@@ -142,8 +142,8 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 }
 
 // silenceNotices returns one alert for each rule that would fire, and one for each set of labels of the other withheld
-// rules. None is resolved while any sender is awaited. Cluster version 10 has only the second kind.
-func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, now int64, forEachRule bool) (alerts []notify.Alert) {
+// rules. None is resolved while any sender is awaited.
+func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, now int64) (alerts []notify.Alert) {
 	if len(o.Waits) == 0 {
 		return nil
 	}
@@ -169,10 +169,7 @@ func silenceNotices(r unpagedReport, o *watermark.Outlook, open []notify.Alert, 
 	if len(byRoute) == 0 {
 		byRoute[""] = nil // No alert reads the source, but its team should still hear that it is silent.
 	}
-	room := 0
-	if forEachRule {
-		room = maxRuleNotices
-	}
+	room := maxRuleNotices
 	for _, route := range slices.Sorted(maps.Keys(byRoute)) {
 		firing, due, all := sortWithheld(byRoute[route], room)
 		room -= len(firing)

@@ -61,22 +61,17 @@ func withASilentSource(t *testing.T, groups ...string) *world {
 const hostSilent = `{alert: HostSilent, expr: 'last_over_time(load[10m]) unless last_over_time(load[30s])', labels: `
 
 func TestEachRuleThatWouldFireHasANoticeWithItsLabels(t *testing.T) {
-	checkNoticesOfWithheldAlerts(t, false,
+	checkNoticesOfWithheldAlerts(t,
 		`{severity="page", tidemark_alert="HostSilent"} fires from 190s {may_fire="HostSilent".*source="eu"`,
 		`{severity="page", tidemark_alert="Thin"} fires from 190s {may_fire="Thin".*source="eu"`)
 }
 
-func TestOneNoticeForEachSetOfLabelsStandsForTheWithheldAlertsBeforeAnUpgradeIsFinalized(t *testing.T) {
-	checkNoticesOfWithheldAlerts(t, true, `{severity="page"} fires .*may_fire="HostSilent, Thin".*source="eu"`)
-}
-
-func checkNoticesOfWithheldAlerts(t *testing.T, unfinalized bool, urgent ...string) {
+func checkNoticesOfWithheldAlerts(t *testing.T, urgent ...string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := withASilentSource(t,
 			hostSilent+`{severity: page}}, {alert: High, expr: load > 5, labels: {severity: ticket}}`,
 			`{alert: Thin, expr: 'count(last_over_time(load[30s])) < 2', labels: {severity: page}},
 			{alert: InUS, expr: 'sum(load{site="us"}) > 5', labels: {severity: other}}`)
-		w.unfinalized.Store(unfinalized)
 		assert.NotContains(t, w.runTo(189), silentAlert, "the sender has not had a retry horizon")
 
 		pages := w.runTo(250)

@@ -234,6 +234,7 @@ func TestFaultsOfRecordersOnlyDelayPages(t *testing.T) {
 func TestFaultsOfRecordersOnlyDelayPagesBeforeAnUpgradeIsFinalized(t *testing.T) {
 	assert.NotEmpty(t, checkFaultsOnlyDelay(t, func(p *play) {
 		p.unfinalized.Store(true)
+		p.unanchored.Store(true)
 		(&randomHistory{play: p, Rand: rand.New(rand.NewPCG(0, 3)), faults: recorderFaults}).run()
 	}))
 }

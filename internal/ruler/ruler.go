@@ -226,5 +226,3 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		}, []string{"tenant"}),
 	}
 }
-
-func (c *Config) writesV10() bool { return c.ClusterVersion != nil && c.ClusterVersion().WritesV10() }

@@ -88,6 +88,8 @@ type world struct {
 	leavesGaps atomic.Bool
 	// unfinalized says that the cluster is at the version of the last release.
 	unfinalized atomic.Bool
+	// unanchored has groups saved without an anchor, as they were before cluster version 11.
+	unanchored atomic.Bool
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
 
@@ -145,9 +147,9 @@ func newWorld(t *testing.T, destinations ...string) *world {
 
 func (w *world) clusterVersion() release.Version {
 	if w.unfinalized.Load() {
-		return release.V10
+		return release.V11
 	}
-	return release.V11
+	return release.V12
 }
 
 func (w *world) start(i int) {
@@ -330,7 +332,7 @@ func (w *world) put(name, text string, owner model.Partition) {
 // anchorOf does what the API does.
 func (w *world) anchorOf(g *catalog.RuleGroup) int64 {
 	parsed, err := rules.Parse(g.YAML.Bytes())
-	if err != nil || w.clusterVersion().WritesV10() {
+	if err != nil || w.unanchored.Load() {
 		return 0
 	}
 	var neighbours []rules.Neighbour

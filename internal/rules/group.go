@@ -50,8 +50,6 @@ type Group struct {
 	Rules                 []*Rule
 	// ExternalLabels are those of the Prometheus server that the group comes from.
 	ExternalLabels labels.Labels
-	// StatesExternalLabels says that the text has that field, even an empty one. Cluster version 10 cannot parse it.
-	StatesExternalLabels bool
 	// Ahead is how far past a window the rules read, by negative offsets and smoothed.
 	Ahead time.Duration
 	// Pinned is the latest fixed time that they read, by @, or 0.
@@ -128,7 +126,6 @@ func parseGroup(text []byte) (*Group, error) {
 	if g.ExternalLabels, err = parseExternalLabels(head.ExternalLabels); err != nil {
 		return nil, fmt.Errorf("line %d: external_labels: %w", nodes.ExternalLabels.Line, err)
 	}
-	g.StatesExternalLabels = !nodes.ExternalLabels.IsZero()
 	groupLabels := g.ExternalLabels.Map()
 	maps.Copy(groupLabels, head.Labels)
 	head.Labels = groupLabels

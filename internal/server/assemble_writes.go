@@ -37,8 +37,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL, n.cfg.Logger),
-			WritesV10: func() bool { return n.clusterVersion().WritesV10() },
-			Template:  n.catalog.Template, CatchUp: n.catchUpWithClients, Overloaded: n.scheduler.Overloaded, NotBefore: release.NotBefore(),
+			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, Overloaded: n.scheduler.Overloaded, NotBefore: release.NotBefore(),
 			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)

@@ -76,9 +76,6 @@ func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {
 
 func (l leadership) noteGivenUp(ctx context.Context, p model.Partition, b shard.LostBlock) error {
 	now := l.time.Now()
-	if l.clusterVersion().WritesV10() {
-		return l.noteGivenUpV10(ctx, p, now.UnixMilli())
-	}
 	// A To of 0 would stand for any time.
 	return l.catalog.NoteGivenUp(ctx, tenant.Loss{At: now.UnixMilli(), From: b.MinT, To: max(b.MaxT, 1)}, b.Tenants)
 }

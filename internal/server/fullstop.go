@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// This release writes no format older than cluster version 10, so it cannot share a cluster that is below that version
+// This release writes no format older than cluster version 11, so it cannot share a cluster that is below that version
 // with the releases before it. Such a cluster is upgraded by a full stop, which three things make safe even if the
 // operator leaves an old node running:
 //
@@ -57,7 +57,7 @@ func (n *node) finishFullStop(ctx context.Context) error {
 	for n.catalog.Versions().NeedsFullStop() {
 		// This disk may be an old one, in a cluster that has since risen and must wait for its operator to finalize.
 		if n.catalog.Sync(ctx) == nil {
-			if v := n.catalog.Versions(); v.NeedsFullStop() && v.Target < release.V10 && n.catalog.AllSupport(newest) {
+			if v := n.catalog.Versions(); v.NeedsFullStop() && v.Target < release.V11 && n.catalog.AllSupport(newest) {
 				_ = n.catalog.Apply(ctx, catalog.Change{Finalize: newest}) // The next turn tries again.
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
@@ -35,8 +36,8 @@ func (n *node) mayHaveGrown(s *catalog.Snapshot) bool {
 	if s == nil || len(s.Members) > 1 || !n.cfg.namesCluster(n.self.Peer) || n.cfg.Expect == 1 {
 		return false
 	}
-	// The last release left no note, and a folder that is no copy must survive its upgrade.
-	if s.Versions.Current.WritesV10() && !n.copied {
+	// Before version 11 a node left no note, and a folder that is no copy must survive its upgrade.
+	if s.Versions.Current < release.V11 && !n.copied {
 		return false
 	}
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)

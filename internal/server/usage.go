@@ -32,7 +32,7 @@ func (n *node) assembleUsage() {
 			}
 			return ids
 		},
-		Time: n.time, WritesV10: func() bool { return n.clusterVersion().WritesV10() },
+		Time: n.time,
 	})
 	n.tasks = append(n.tasks, n.meter.Run, n.sampleSeries)
 }
@@ -46,7 +46,7 @@ func (n *node) sampleSeries(ctx context.Context) error {
 		now := n.time.Now()
 		turn := now.UnixMilli() / every.Milliseconds()
 		r, ok := n.replicas.Get(model.Partition(turn % int64(n.catalog.Cluster().Partitions)))
-		if ok && turn != sampled && r.Status().Leading && !n.clusterVersion().WritesV10() {
+		if ok && turn != sampled && r.Status().Leading {
 			sampled = turn
 			found := statuspoll.Poll(ctx, n.network, n.catalog.Members(), statuspoll.Request{AllTenants: true})
 			adminapi.NoteSeries(n.meter, n.catalog.Tenants(), found.Groups())

@@ -22,7 +22,6 @@ The request with the Agent's own series cannot note the renaming in the catalog,
 |---|---|---|
 | The catalog is full | The renaming is noted in one entry for any host, which needs no room. For ten minutes the requests of all the tenant's hosts may then look | `TestARenamingIsNotedThoughItsHostFindsNoRoom`, of the catalog alone |
 | The later request's node lacks the catalog too, as every node does without a majority | That node knows that it may have missed a note, so an Agent's request looks without one | `TestALatePartOfAnUnannouncedFlushDoublesNoSumWithoutTheCatalog` |
-| The upgrade is not finalized | The same | `TestALatePartOfAnUnannouncedFlushDoublesNoSumDuringAnUpgrade` |
 
 A request looks only if all its series of a host share a tag that is no stamp, and gets 503 if that read fails. Only an Agent's requests do so without a note, as told by their headers. A program that tags all its series alike would otherwise make a read for each write throughout an upgrade. A healthy cluster reads no more than before. The cost during an upgrade or an outage was not measured.
 

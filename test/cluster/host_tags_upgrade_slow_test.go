@@ -4,7 +4,6 @@ package cluster
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"sync"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -20,7 +20,7 @@ import (
 // The tenants "tagged" and "guarded" have had their hosts' tags in their series, and "plain" has not. The last two have tokens with selectors.
 func TestAnUpgradeRenamesNoDatadogSeriesAndWidensNoToken(t *testing.T) {
 	t.Parallel()
-	last := clustertest.BuildCommit(t, clustertest.LastRelease)
+	last := clustertest.BuildCommit(t, clustertest.Version10)
 	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 1, Partitions: 4,
 		Args: func(int) []string { return []string{"--admin-token", adminToken} }})
 	n, teams := c.Nodes[0], map[string]datadogTeam{}
@@ -70,16 +70,15 @@ func TestAnUpgradeRenamesNoDatadogSeriesAndWidensNoToken(t *testing.T) {
 		require.Empty(t, allButProd.ask(`{__name__=~".+"}`, now))
 		require.Empty(t, plainProd.ask(`{__name__=~".+"}`, now))
 	}
-	for _, program := range []string{clustertest.Binary(t), last, clustertest.Binary(t)} {
-		restartAllWith(t, c, program)
-		requireUnchanged()
-	}
-	require.Equal(t, http.StatusBadRequest, teams["plain"].settled("PUT", "/admin/tenants/plain", `{"datadog_normalize_names": true}`).status)
-	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize --token "+adminToken, 0) })
+	restartAllWith(t, c, clustertest.Binary(t))
+	requireUnchanged()
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, adminapi.Finalized, decode[adminapi.Upgrade](t, call("GET", n.URL+"/admin/upgrade", "", bearer(adminToken)...)).Stage)
+	})
 	requireUnchanged()
 	require.Contains(t, teams["plain"].flush("a", times[0], "Team:Shop"), "datadog_normalize_names")
 
-	// A change of tags would have renamed the series under the last release too.
+	// A change of tags would have renamed the series under version 10 too.
 	now := round("a", "2")
 	for id, d := range teams {
 		requireSums(d, now)
@@ -100,19 +99,4 @@ func TestAnUpgradeRenamesNoDatadogSeriesAndWidensNoToken(t *testing.T) {
 func (d datadogTeam) stored() []map[string]string {
 	path := "/api/v1/series?match[]=" + url.QueryEscape(`{__name__=~"queue|orders"}`)
 	return decode[struct{ Data []map[string]string }](d.t, d.settled("GET", path, "")).Data
-}
-
-// W2102: there is no note of a renaming before cluster version 11.
-func TestALatePartOfAnUnannouncedFlushDoublesNoSumDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, clustertest.LastRelease), Nodes: 1, Partitions: 4,
-		Args: func(int) []string { return []string{"--admin-token", adminToken} }})
-	d := datadogAgentAt(t, c.Nodes[0].URL, bearer(adminToken, "X-Scope-OrgID", "a")...)
-	decode[any](t, d.settled("PUT", "/admin/tenants/a", `{"datadog_host_tags": true}`))
-	restartAllWith(t, c, clustertest.Binary(t))
-	d.announce("a", "release:1")
-	d.agentFlush(time.Now().Unix(), []string{"release:1"})
-	at := time.Now().Unix() + 5
-	flushUnannounced(d, d, at)
-	require.Equal(t, "50", d.sum("queue", at), "both series count")
 }

@@ -124,7 +124,7 @@ func TestBeyondLoopbackFinalizingNeedsAnExternalURL(t *testing.T) {
 	n.Kill()
 	// The folder becomes that of a cluster which the last release has only just founded.
 	initial := savedCatalog(t, n).InitialCluster
-	initial.Members[0].Supports.Newest = release.V10
+	initial.Members[0].Supports.Newest = release.V11
 	require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "node/log")))
 	require.NoError(t, datadir.Dir{FS: vfs.OS(n.Data)}.SaveCatalog(catalog.InitialSnapshot(initial)))
 	n.Command = append(n.Command, "--advertise", strings.Replace(n.Peer, "127.0.0.1", "LOCALHOST", 1))

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -81,9 +80,9 @@ func writeEveryNaming(t *testing.T, n *localcluster.Node, began, second int64) {
 	require.Equal(t, http.StatusNoContent, a.status, a.body)
 }
 
-func TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries(t *testing.T) {
+func TestUpgradingFromVersion10RenamesAndDoublesNoSeries(t *testing.T) {
 	t.Parallel()
-	last := clustertest.BuildCommit(t, clustertest.LastRelease)
+	last := clustertest.BuildCommit(t, clustertest.Version10)
 	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 3, Partitions: 4})
 	began, second := time.Now().Unix()-200, int64(0)
 	goOn := func(nodes ...*localcluster.Node) {
@@ -97,22 +96,12 @@ func TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries(t *testing.T) {
 		require.Equal(t, 4.0, instantValue(t, nodes[0].URL, "count(count_over_time(calls_total[1h]))"))
 		require.Equal(t, 4.0, instantValue(t, nodes[0].URL, "sum(irate(calls_total[1h]))"))
 	}
-	exchange := func(n *localcluster.Node, program string) {
-		n.Kill()
-		n.Command[0] = program
-		require.NoError(t, n.Restart(patiently(t)))
-	}
 	goOn(c.Nodes...)
 	oldBackup := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+oldBackup, 0)
-	exchange(c.Nodes[0], clustertest.Binary(t))
-	goOn(c.Nodes...)
-	require.Contains(t, call("PUT", c.Nodes[0].URL+"/admin/tenants/default", `{"otlp_scope_version_label": "always"}`).body, "until the upgrade is finalized")
-	restartAllWith(t, c, last)
-	goOn(c.Nodes...)
 	restartAllWith(t, c, clustertest.Binary(t))
 	goOn(c.Nodes...)
-	eventually(t, func(t *assert.CollectT) { shell{node: c.Nodes[0]}.run(t, "upgrade finalize", 0) })
+	awaitFinalized(t, c.Nodes[0])
 	goOn(c.Nodes...)
 
 	newBackup := t.TempDir()

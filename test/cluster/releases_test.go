@@ -114,7 +114,7 @@ func (f fixture) testFolders(t *testing.T) {
 	f.check(t, inFolders, c.Nodes...)
 	f.checkHold(t, n)
 
-	if f.Version >= release.V10 {
+	if f.Version >= release.V11 {
 		eventually(t, func(t *assert.CollectT) { require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage) })
 		eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0) })
 	}

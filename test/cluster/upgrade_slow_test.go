@@ -78,11 +78,12 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 }
 
 // The operator tries to roll an old cluster. Two of its nodes have gone on to the release after it, unfinalized.
-func TestAnUpgradeFromBeforeVersion10KeepsOlderReleasesOut(t *testing.T) {
+func TestAnUpgradeFromBeforeVersion11KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
 	t.Run("version 1", func(t *testing.T) { tryToRoll(t, version1Commit, clustertest.Version8) })
 	t.Run("version 8", func(t *testing.T) { tryToRoll(t, clustertest.Version8, clustertest.Version9) })
-	t.Run("version 9", func(t *testing.T) { tryToRoll(t, clustertest.Version9, clustertest.LastRelease) })
+	t.Run("version 9", func(t *testing.T) { tryToRoll(t, clustertest.Version9, clustertest.Version10) })
+	t.Run("version 10", func(t *testing.T) { tryToRoll(t, clustertest.Version10, clustertest.LastRelease) })
 }
 
 func tryToRoll(t *testing.T, firstCommit, lastCommit string) {
@@ -132,15 +133,15 @@ func tryToRoll(t *testing.T, firstCommit, lastCommit string) {
 }
 
 // The operator may still want to roll back.
-func TestAnOldDiskFromBeforeVersion10DoesNotFinalizeARollingUpgrade(t *testing.T) {
+func TestAnOldDiskFromBeforeVersion11DoesNotFinalizeARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	first, last := clustertest.BuildCommit(t, clustertest.Version9), clustertest.BuildCommit(t, clustertest.LastRelease)
+	first, last := clustertest.BuildCommit(t, clustertest.Version10), clustertest.BuildCommit(t, clustertest.LastRelease)
 	c := clustertest.Start(t, localcluster.Config{Binary: first, Nodes: 3, Partitions: 4})
 	n, oldDisk := c.Nodes[0], filepath.Join(t.TempDir(), "disk")
 	n.Kill()
 	require.NoError(t, n.SaveDisk(oldDisk))
 	restartAllWith(t, c, last)
-	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 10.") })
+	eventually(t, func(t *assert.CollectT) { shell{node: n}.run(t, "upgrade finalize", 0, "at version 11.") })
 	restartAllWith(t, c, clustertest.Binary(t))
 	f := &feed{tenant: "a"}
 	f.write(t, n.URL)
@@ -154,9 +155,9 @@ func TestAnOldDiskFromBeforeVersion10DoesNotFinalizeARollingUpgrade(t *testing.T
 	require.Equal(t, adminapi.Unfinalized, upgradeOf(t, n).Stage)
 }
 
-func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion10(t *testing.T) {
+func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion11(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, clustertest.Version9)
+	old := clustertest.BuildCommit(t, clustertest.Version10)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[2]
 	n.Kill()
@@ -166,9 +167,9 @@ func TestAnEmptyNodeDoesNotJoinOlderReleasesBeforeVersion10(t *testing.T) {
 	require.Contains(t, output, "an upgrade must stop all nodes")
 }
 
-func TestARecoveryBeforeVersion10KeepsOlderReleasesOut(t *testing.T) {
+func TestARecoveryBeforeVersion11KeepsOlderReleasesOut(t *testing.T) {
 	t.Parallel()
-	old := clustertest.BuildCommit(t, clustertest.Version9)
+	old := clustertest.BuildCommit(t, clustertest.Version10)
 	c := clustertest.Start(t, localcluster.Config{Binary: old, Nodes: 3, Partitions: 4})
 	n := c.Nodes[0]
 	c.Kill()

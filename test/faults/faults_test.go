@@ -62,6 +62,9 @@ func TestPromises(t *testing.T) {
 	runApart(t, binary, "full-stop-from-9", func(t *testing.T) {
 		testFullStop(t, binary, clustertest.Version9)
 	})
+	runApart(t, binary, "full-stop-from-10", func(t *testing.T) {
+		testFullStop(t, binary, clustertest.Version10)
+	})
 	for _, cfg := range mixes() {
 		runApart(t, binary, fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
 			cfg.Binary = binary

@@ -437,7 +437,7 @@ def real_surge(run: Run) -> None:
 @story
 def real_upgrade(run: Run) -> None:
     """The upgrade from TIDEMARK_OLD_BIN, with one rollback. Uplinks are cut soon after it is finalized."""
-    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, 9bd76629"
+    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, f5a61808"
     old = os.path.abspath(OLD_BIN)
     w = World(run, program=old)
     a, b, c = run.rng.sample(w.nodes, 3)

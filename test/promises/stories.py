@@ -323,7 +323,7 @@ def recover_five(run):
 @story
 def upgrade(run, count=3):
     """Nodes go from TIDEMARK_OLD_BIN to the new program, back and forth, between faults. The upgrade is finalized as a node fails."""
-    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, 9bd76629"
+    assert OLD_BIN, "set TIDEMARK_OLD_BIN to the program of the last release, f5a61808"
     old = os.path.abspath(OLD_BIN)
     c = run.cluster("--block-duration", "40s", program=old)
     c.form(count)

@@ -42,7 +42,7 @@ func (a *Authorizer) adoptAny(w http.ResponseWriter, r *http.Request, _ string) 
 // adoptOf makes the caller the maker of some tokens of one tenant, or of any if owner is empty.
 func (a *Authorizer) adoptOf(w http.ResponseWriter, r *http.Request, owner string) {
 	tokens, ok := a.readNamed(w, r, owner)
-	if !ok || !a.isFinalized(w) {
+	if !ok {
 		return
 	}
 	change := catalog.AdoptTokens{IDs: []string{}, MadeBy: makerOf(r)}
@@ -57,7 +57,7 @@ func (a *Authorizer) adoptOf(w http.ResponseWriter, r *http.Request, owner strin
 
 func (a *Authorizer) revokePerson(w http.ResponseWriter, r *http.Request, _ string) {
 	change := catalog.RevokePerson{Name: r.PathValue("name"), At: a.Latest().UnixMilli()}
-	if !a.isFinalized(w) || !a.apply(w, r, catalog.Change{RevokePerson: &change}) {
+	if !a.apply(w, r, catalog.Change{RevokePerson: &change}) {
 		return
 	}
 	if err := a.catalog.BindRevocations(r.Context()); err != nil {

@@ -104,10 +104,7 @@ func (a *Authorizer) mint(r *http.Request, grant Grant) Issued {
 	secret := a.sign(prefix + id + "_" + rand.Text() + "_" + grant.Tenant)
 	token := catalog.Token{
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
-		CreatedAt: a.clock.Now().UnixMilli(), Selector: grant.Selector,
-	}
-	if !a.catalog.Versions().Current.WritesV10() {
-		token.MadeBy = makerOf(r)
+		CreatedAt: a.clock.Now().UnixMilli(), Selector: grant.Selector, MadeBy: makerOf(r),
 	}
 	if grant.ExpiresIn > 0 {
 		token.ExpiresAt = token.CreatedAt + time.Duration(grant.ExpiresIn).Milliseconds()

@@ -60,15 +60,6 @@ func (a *Authorizer) readNamed(w http.ResponseWriter, r *http.Request, owner str
 	return tokens, true
 }
 
-// isFinalized answers with a refusal if the cluster may have nodes of the last release.
-func (a *Authorizer) isFinalized(w http.ResponseWriter) bool {
-	if a.catalog.Versions().Current.WritesV10() {
-		rest.Fail(w, http.StatusConflict, "the cluster's upgrade must be finalized first")
-		return false
-	}
-	return true
-}
-
 func (a *Authorizer) confirm(w http.ResponseWriter, r *http.Request, _ string) {
 	tokens, ok := a.readNamed(w, r, "")
 	if !ok {
@@ -101,9 +92,6 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 	}
 	if err := a.catalog.Sync(r.Context()); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-		return
-	}
-	if !a.isFinalized(w) {
 		return
 	}
 	rest.Describe(r, "tokens", len(change.Tokens), "revoked", len(change.Revoked))

@@ -184,8 +184,6 @@ func (s server) costs(w http.ResponseWriter, r *http.Request, _ string) {
 	case badTop != nil || order < 0:
 		rest.Fail(w, http.StatusBadRequest, "top must be a whole number, and sort one of %s", strings.Join(CostOrders(), ", "))
 	case !s.current(w, r):
-	case s.catalog.Versions().Current.WritesV10():
-		rest.Fail(w, http.StatusConflict, "usage is kept by the hour once the upgrade is finalized; run `tidemark upgrade finalize`")
 	default:
 		all := s.costsBetween(r, fromMs, toMs, now)
 		all.Tenants = slices.DeleteFunc(all.Tenants, func(c Cost) bool {

@@ -49,8 +49,6 @@ func (s server) noteRestored(w http.ResponseWriter, r *http.Request, _ string) {
 	var note catalog.NoteRestored
 	if err := rest.ReadRestoredJSON(w, r, &note); err != nil {
 		rest.Fail(w, http.StatusBadRequest, "the body must say which tenants have been restored: %v", err)
-	} else if s.catalog.Versions().Current.WritesV10() {
-		rest.Fail(w, http.StatusConflict, "the upgrade must be finalized first")
 	} else if s.change(w, r, catalog.Change{NoteRestored: &note}) {
 		w.WriteHeader(http.StatusNoContent)
 	}

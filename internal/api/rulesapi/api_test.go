@@ -40,15 +40,10 @@ type fake struct {
 	err     error
 	omitted int
 	skips   []catalog.SkipWindows
-	// unfinalized says that the cluster still writes the last release's formats.
-	unfinalized bool
 }
 
 func (f *fake) Versions() catalog.Versions {
-	if f.unfinalized {
-		return catalog.Versions{Current: release.V10}
-	}
-	return catalog.Versions{Current: release.V11}
+	return catalog.Versions{Current: release.Supported().Newest}
 }
 
 func (f *fake) Sync(context.Context) error                       { return f.err }

@@ -198,7 +198,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		group.UpdatedAt = min(group.UpdatedAt, at)
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	if group.Exempt && r.Header.Get(client.SupersededHeader) != "" && !a.catalog.Versions().Current.WritesV10() {
+	if group.Exempt && r.Header.Get(client.SupersededHeader) != "" {
 		err = a.catalog.Apply(r.Context(), catalog.Change{InsertLostEdit: &group})
 	} else {
 		err = a.catalog.PutRuleGroup(r.Context(), group, rest.IfMatch(r))
@@ -319,8 +319,8 @@ func (a api) skip(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	if until, err := strconv.ParseInt(r.Header.Get(client.RestoredUntilHeader), 10, 64); err == nil {
-		if !rest.IsVerbatim(r) || a.catalog.Versions().Current.WritesV10() {
-			rest.Fail(w, http.StatusBadRequest, "only a restore may say that it has brought a group's records, once the upgrade is finalized")
+		if !rest.IsVerbatim(r) {
+			rest.Fail(w, http.StatusBadRequest, "only a restore may say that it has brought a group's records")
 			return
 		}
 		skip.Until, skip.Restored = min(until, skip.Until), true

@@ -1,7 +1,6 @@
 package rulesapi
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 
@@ -12,10 +11,6 @@ import (
 
 // checkBesideOthers judges a group against the rest of its tenant, and sets its Anchor.
 func (a api) checkBesideOthers(group *catalog.RuleGroup, g *rules.Group, wasStored bool) error {
-	writesV10 := a.catalog.Versions().Current.WritesV10()
-	if writesV10 && g.StatesExternalLabels {
-		return errors.New("a group can have external_labels only once the upgrade has been finalized")
-	}
 	if wasStored {
 		return nil
 	}
@@ -33,9 +28,7 @@ func (a api) checkBesideOthers(group *catalog.RuleGroup, g *rules.Group, wasStor
 			return parsed
 		}})
 	}
-	if !writesV10 {
-		group.Anchor = g.AnchorBeside(neighbours, group.UpdatedAt)
-	}
+	group.Anchor = g.AnchorBeside(neighbours, group.UpdatedAt)
 	return g.CheckReadsAhead(neighbours)
 }
 

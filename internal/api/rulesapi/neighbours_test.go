@@ -42,18 +42,16 @@ func TestARuleMayNotReadAheadIntoItsOwnCircle(t *testing.T) {
 	}
 }
 
-func TestNoGroupHasWhatTheLastReleaseCannotReadUntilAnUpgradeIsFinalized(t *testing.T) {
-	for _, unfinalized := range []bool{true, false} {
-		f := &fake{unfinalized: unfinalized}
-		serve(f, "POST", namespacePath, `{name: a, rules: [{record: slo, expr: x}]}`)
-		serve(f, "POST", namespacePath, `{name: b, interval: 5m, rules: [{record: slo, expr: y}]}`)
-		serve(f, "POST", namespacePath, `{name: c, interval: 5m, rules: [{record: alone, expr: y}]}`)
-		require.Len(t, f.groups, 3)
-		assert.Equal(t, unfinalized, f.groups[1].Anchor == 0)
-		assert.Zero(t, f.groups[2].Anchor)
-		for _, stated := range []string{"{cluster: eu}", "{}", "null"} {
-			w := serve(f, "POST", namespacePath, `{name: d, external_labels: `+stated+`, rules: []}`)
-			assert.Equal(t, unfinalized, w.Code == http.StatusBadRequest, "%s: %s", stated, w.Body)
-		}
+func TestOnlyAGroupThatSharesAMetricIsAnchored(t *testing.T) {
+	f := &fake{}
+	serve(f, "POST", namespacePath, `{name: a, rules: [{record: slo, expr: x}]}`)
+	serve(f, "POST", namespacePath, `{name: b, interval: 5m, rules: [{record: slo, expr: y}]}`)
+	serve(f, "POST", namespacePath, `{name: c, interval: 5m, rules: [{record: alone, expr: y}]}`)
+	require.Len(t, f.groups, 3)
+	assert.NotZero(t, f.groups[1].Anchor)
+	assert.Zero(t, f.groups[2].Anchor)
+	for _, stated := range []string{"{cluster: eu}", "{}", "null"} {
+		w := serve(f, "POST", namespacePath, `{name: d, external_labels: `+stated+`, rules: []}`)
+		assert.Equal(t, http.StatusAccepted, w.Code, "%s: %s", stated, w.Body)
 	}
 }

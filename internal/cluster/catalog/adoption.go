@@ -99,9 +99,6 @@ func (s *state) confirmTokens(ids []string) {
 
 // doubtTokens is for a catalog that may have lost changes.
 func (s *Snapshot) doubtTokens() {
-	if s.Versions.Current.WritesV10() {
-		return
-	}
 	for id, token := range s.Tokens {
 		token.Unconfirmed = true
 		s.Tokens[id] = token

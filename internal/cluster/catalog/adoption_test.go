@@ -72,12 +72,6 @@ func TestNoTokenIsAdoptedForATenantThatHasBeenDeletedMeanwhile(t *testing.T) {
 	require.Empty(t, s.Tokens)
 }
 
-func TestARecoveryBeforeTheUpgradeIsFinalizedMarksNoToken(t *testing.T) {
-	s := roomyState(t, release.V10, 0)
-	require.NoError(t, s.apply(Change{Grant: &Token{ID: "1"}}))
-	require.False(t, s.Restarted(1).Tokens["1"].Unconfirmed)
-}
-
 // Each change is as large as a restore or an intake makes it, in a catalog of 30,000 tenants with a token each.
 func BenchmarkReturningSenders(b *testing.B) {
 	c, err := New(Config{}, InitialSnapshot(testInitialCluster()))

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func testInitialCluster() InitialCluster {
@@ -230,7 +231,7 @@ func copies(t *testing.T) ([]*Catalog, *soleLog) { return copiesOf(t, testInitia
 
 func copiesOf(t *testing.T, initial func() InitialCluster) ([]*Catalog, *soleLog) {
 	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(initial())}
-	_, err := log.replica.Open(Group, nil, multiraft.Snapshot{})
+	_, err := log.replica.Open(Group, vfstest.NewMemory(), multiraft.Snapshot{})
 	require.NoError(t, err)
 	NewReplica(initial()).Serve(networks[0], &soleLog{})
 	log.replica.Serve(networks[1], log)
@@ -337,7 +338,7 @@ func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup, nil))
 	captured, err := log.replica.Capture()()
 	require.NoError(t, err)
-	_, err = log.replica.Open(Group, nil, captured)
+	_, err = log.replica.Open(Group, log.replica.dir, captured)
 	require.NoError(t, err)
 
 	require.NoError(t, nodes[2].Sync(t.Context()))

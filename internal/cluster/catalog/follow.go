@@ -121,9 +121,6 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
-	if err := c.checkSettingsOfV10(&change); err != nil {
-		return err
-	}
 	if change.Configure != nil {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)
@@ -292,9 +289,7 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
-	if !c.Versions().Current.WritesV10() {
-		g.Resumes, g.YAML = g.Exempt, g.YAML.packed()
-	}
+	g.Resumes, g.YAML = g.Exempt, g.YAML.packed()
 	return c.Apply(ctx, Change{PutGroup: &g, IfMatch: ifMatch})
 }
 

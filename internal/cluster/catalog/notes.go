@@ -69,13 +69,7 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 			return err
 		}
 	}
-	if c.Versions().Current.WritesV10() {
-		notes.Samplings = nil
-	}
 	if notes.TagKeys.Len() > 0 {
-		if c.Versions().Current.WritesV10() {
-			return invalid("the tags of Datadog's hosts cannot be joined until the upgrade is finalized; run `tidemark upgrade finalize`")
-		}
 		if err := c.Apply(ctx, Change{NoteTagKeys: &NoteTagKeys{t.ID, t.Generation, notes.TagKeys}}); err != nil {
 			return err
 		}

@@ -24,9 +24,7 @@ type NoteRestored struct {
 
 // WithRecovery returns the catalog with a loss of its own.
 func (s Snapshot) WithRecovery(at int64) Snapshot {
-	if !s.Versions.Current.WritesV10() {
-		s.RecoveredAt = max(s.RecoveredAt, at)
-	}
+	s.RecoveredAt = max(s.RecoveredAt, at)
 	return s
 }
 

@@ -118,19 +118,8 @@ type Yield struct {
 	Repeated   tenant.DeletionMark `json:"repeated,omitzero"`
 }
 
-// CheckRegions says so if the upgrade must be finalized first.
-func (c *Catalog) CheckRegions() error {
-	if c.Versions().Current.WritesV10() {
-		return invalid("a cluster cannot follow, or be followed, until its upgrade is finalized; run `tidemark upgrade finalize`")
-	}
-	return nil
-}
-
 // ChangeRegions makes a change.
 func (c *Catalog) ChangeRegions(ctx context.Context, change RegionChange) error {
-	if err := c.CheckRegions(); err != nil {
-		return err
-	}
 	return c.Apply(ctx, Change{Regions: &change})
 }
 

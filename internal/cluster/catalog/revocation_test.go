@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // A leasedCluster has the catalog on the nodes 1 to 3, one partition on 1 to 3 and one on 3 to 5. Node 6 has no replica.
@@ -34,7 +35,7 @@ func withLeasedCluster(t *testing.T, story func(*testing.T, *leasedCluster)) {
 			initial.Members = append(initial.Members, Member{ID: rpc.NodeID(i + 1), Peer: fmt.Sprint(i)})
 		}
 		c := &leasedCluster{log: &soleLog{replica: NewReplica(initial)}}
-		_, err := c.log.replica.Open(Group, nil, multiraft.Snapshot{})
+		_, err := c.log.replica.Open(Group, vfstest.NewMemory(), multiraft.Snapshot{})
 		require.NoError(t, err)
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(3 * changeTimeout) // A Sync outlasts its caller.
@@ -131,7 +132,7 @@ func TestASilentReplicaDelaysNoChange(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var wires rpctest.Network
 		log := &soleLog{replica: NewReplica(testInitialCluster())}
-		_, err := log.replica.Open(Group, nil, multiraft.Snapshot{})
+		_, err := log.replica.Open(Group, vfstest.NewMemory(), multiraft.Snapshot{})
 		require.NoError(t, err)
 		start := func(id rpc.NodeID) *rpc.Network {
 			network := wires.Start(t, rpc.Config{Self: id})

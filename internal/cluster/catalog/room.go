@@ -11,8 +11,6 @@ import (
 const (
 	// maxRoom leaves a node time to encode the catalog and send it within a call's time-out.
 	maxRoom = rpc.MaxAnswer / 2
-	// maxRoomOfV10 and its reserve leave 40 MiB of a message for the rest of the catalog. Only administrators can make that larger, but for maxAllGapBytes.
-	maxRoomOfV10 = rpc.MaxBody / 4 * 3
 	// The room is one of so many parts of the smallest member's memory.
 	memoryParts = 16
 	// A tenant that has no more than the allowance, as for its settings and a small pager or a few rules, may also
@@ -25,9 +23,6 @@ const (
 // room is what a node that proposes a change writes into it as attempt.Room.
 func (s *state) room() int {
 	room := int64(maxRoom)
-	if s.Versions.Current.WritesV10() {
-		room = maxRoomOfV10
-	}
 	for _, m := range s.members {
 		if m.Memory > 0 {
 			room = min(room, m.Memory/memoryParts)

@@ -32,9 +32,9 @@ func textGroup(tenant, name string, text []byte) Change {
 }
 
 func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing.T) {
-	s := roomyState(t, release.V9, 64<<30)
+	s := roomyState(t, release.V11, 64<<30)
 	text := make([]byte, 1<<20)
-	for i := range 9 {
+	for i := range 30 {
 		id := fmt.Sprint("t", i)
 		require.NoError(t, s.propose(configure(id, `{}`)))
 		for group := range 30 {
@@ -45,12 +45,11 @@ func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing
 	for _, groups := range s.RuleGroups {
 		size += len(groups) * len(text) * 4 / 3
 	}
-	require.Less(t, size, rpc.MaxBody)
+	require.Less(t, size, rpc.MaxAnswer)
 	require.Len(t, s.RuleGroups["t0"], 30)
 }
 
-func TestTheRoomGrowsOnceTheUpgradeIsFinalized(t *testing.T) {
-	require.Equal(t, 192<<20, roomyState(t, release.V10, 64<<30).room())
+func TestTheRoomGoesByTheSmallestMembersMemory(t *testing.T) {
 	require.Equal(t, 512<<20, roomyState(t, release.V11, 64<<30).room())
 	require.Equal(t, 256<<20, roomyState(t, release.V11, 4<<30).room())
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // A shelfDisk has the file of a node's saved catalog.
@@ -89,7 +90,7 @@ func newShelfWorld(t *testing.T, seed uint64) *shelfWorld {
 		t: t, rng: rand.New(rand.NewPCG(seed, 0)), copy: testState(t), replica: NewReplica(testInitialCluster()),
 		shelf: NewShelf(1, func(error) {}), oracle: map[[2]string]string{}, handedOut: map[*RuleGroup]string{},
 	}
-	_, err := w.replica.Open(Group, nil, multiraft.Snapshot{})
+	_, err := w.replica.Open(Group, vfstest.NewMemory(), multiraft.Snapshot{})
 	require.NoError(t, err)
 	return w
 }
@@ -151,7 +152,7 @@ func (w *shelfWorld) step() {
 	case n < 15: // The copy was far behind, and takes the replica's snapshot.
 		snapshot, err := w.replica.Capture()()
 		require.NoError(w.t, err)
-		w.copy, err = decodeState(snapshot.State)
+		w.copy, err = readSnapshot(w.replica.dir, snapshot)
 		require.NoError(w.t, err)
 	case n < 16:
 		w.shelf.Share(w.replica)
@@ -276,31 +277,23 @@ func TestATextThatTheDiskHasLostHaltsTheNodeAndIsNeverSaved(t *testing.T) {
 	}
 }
 
-func TestTextsAreCompressedOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
+func TestTextsAreCompressed(t *testing.T) {
 	text := bytes.Repeat([]byte("- alert: A\n"), 100)
-	for _, version := range []release.Version{release.V10, release.V11} {
-		bubble.Test(t, func(t *testing.T) {
-			all, _ := copiesOf(t, func() InitialCluster { return roomyState(t, version, 1<<30).InitialCluster })
-			c := all[0]
-			g := RuleGroup{Tenant: "a", Namespace: "n", Name: "g", YAML: TextOf(text)}
-			require.NoError(t, c.PutRuleGroup(t.Context(), g, nil))
-			stored := c.RuleGroups("a")[0]
-			require.Equal(t, text, stored.YAML.Bytes())
+	bubble.Test(t, func(t *testing.T) {
+		all, _ := copiesOf(t, func() InitialCluster { return roomyState(t, release.V11, 1<<30).InitialCluster })
+		c := all[0]
+		g := RuleGroup{Tenant: "a", Namespace: "n", Name: "g", YAML: TextOf(text)}
+		require.NoError(t, c.PutRuleGroup(t.Context(), g, nil))
+		stored := c.RuleGroups("a")[0]
+		require.Equal(t, text, stored.YAML.Bytes())
 
-			encoded, err := json.Marshal(stored)
-			require.NoError(t, err)
-			var asV10 struct{ YAML []byte }
-			if err := json.Unmarshal(encoded, &asV10); version == release.V10 {
-				require.NoError(t, err)
-				require.Equal(t, text, asV10.YAML)
-			} else {
-				require.Less(t, len(encoded), len(text)/4)
-			}
+		encoded, err := json.Marshal(stored)
+		require.NoError(t, err)
+		require.Less(t, len(encoded), len(text)/4)
 
-			require.NoError(t, c.Apply(t.Context(), Change{PutGroup: &g}))
-			require.Same(t, stored, c.RuleGroups("a")[0], "the same text is no edit, whether or not it is compressed")
-		})
-	}
+		require.NoError(t, c.Apply(t.Context(), Change{PutGroup: &g}))
+		require.Same(t, stored, c.RuleGroups("a")[0], "the same text is no edit, whether or not it is compressed")
+	})
 }
 
 func FuzzText(f *testing.F) {

@@ -29,10 +29,6 @@ type fileState struct {
 
 // writeSnapshot returns the log's snapshot of s.
 func (s Snapshot) writeSnapshot(dir vfs.FS) (multiraft.Snapshot, error) {
-	if s.Versions.Current.WritesV10() {
-		data, err := s.encode()
-		return multiraft.Snapshot{State: data}, err
-	}
 	const unnamed = "next"
 	out := &syncingWriter{sum: xxh3.New()}
 	err := vfs.Replace(dir, unnamed, func(f vfs.File) error {

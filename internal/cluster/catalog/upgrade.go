@@ -48,7 +48,7 @@ func (v Versions) Admit(r release.Range) error {
 
 // NeedsFullStop reports whether the cluster is below the oldest version that this release writes. This release then
 // cannot share it with an older one.
-func (v Versions) NeedsFullStop() bool { return v.Current < release.V10 }
+func (v Versions) NeedsFullStop() bool { return v.Current < release.V11 }
 
 // AdmitBeside is Admit for a node that is about to join the cluster through a member with the other range.
 func (v Versions) AdmitBeside(r, other release.Range) error {
@@ -66,7 +66,7 @@ func (c *Catalog) AllSupport(version release.Version) bool {
 	return !slices.ContainsFunc(c.Members(), func(m Member) bool { return m.Supports.Newest < version })
 }
 
-// Versions returns the cluster's versions. A writer asks only whether Current.WritesV10.
+// Versions returns the cluster's versions. A writer asks only whether Current.WritesV11.
 func (c *Catalog) Versions() Versions { return read(c, func(s *state) Versions { return s.Versions }) }
 
 func (s *state) finalize(target release.Version) error {

@@ -102,11 +102,9 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 		return s.countByScans(ctx, t, q), nil
 	}
 	var isKept func(model.Labels) (bool, error)
-	var anyDropped bool
 	if judge := s.judge(t); judge != nil {
 		isKept = func(series model.Labels) (bool, error) {
 			drops, err := judge.Drops(ctx, series)
-			anyDropped = anyDropped || drops
 			return !drops, err
 		}
 	}
@@ -122,9 +120,6 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 			}
 			answer[p] = append(answer[p], n)
 		}
-	}
-	if anyDropped && s.writesV10() {
-		go s.forgetPatientlyOfV10(t)
 	}
 	return answer, nil
 }

@@ -52,10 +52,6 @@ func (s *Service) Release(ctx context.Context, id string, active map[model.Parti
 // forgetDropped takes the dropped series of a tenant, or of one metric. Given their number, room says how many may stay.
 // It returns the last answer of each partition, how many series those have let go, and whether all have done their part.
 func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []string, room func(dropped int) int) (_ census, forgotten int, done bool) {
-	if s.writesV10() {
-		left, done := s.forgetAllOfV10(ctx, t)
-		return left, 0, done
-	}
 	q := censusRequest{Tenant: t.ID, Partitions: t.Layout.Partitions(), Metrics: metric, Rules: rulesSum(t), Forget: true, Spares: true}
 	left := s.takeCensus(ctx, q)
 	done = len(left) == len(q.Partitions)
@@ -87,7 +83,7 @@ func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []
 // the account's lock, and works in the background, since the estimates leave dropped series out already.
 func (s *Service) trim(a *account, q admitRequest, tallies []*tally) {
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
-	if !ok || q.Limit == 0 || t.Settings.MetricRelabelConfigs == "" || rulesSum(t) != q.Rules || !s.mayForget() || s.writesV10() {
+	if !ok || q.Limit == 0 || t.Settings.MetricRelabelConfigs == "" || rulesSum(t) != q.Rules || !s.mayForget() {
 		return
 	}
 	isRunning := a.untrimmed != nil

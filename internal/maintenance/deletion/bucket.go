@@ -184,7 +184,7 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, version releas
 		if !mayDelete() {
 			break
 		}
-		if version.WritesV10() {
+		if version < release.V11 {
 			if err := keepIfOwed(ctx, b, cluster, id); err != nil {
 				return false, err
 			}

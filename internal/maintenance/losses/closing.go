@@ -43,7 +43,7 @@ func (s *Service) Close(ctx context.Context, a Acceptance) error {
 		partitions = t.Layout.Partitions()
 	}
 	var found survey
-	if !c.Versions().Current.WritesV10() && a.Until > 0 && (s.cfg.Claim != nil || isFuture) {
+	if a.Until > 0 && (s.cfg.Claim != nil || isFuture) {
 		found = s.survey(ctx, partitions, "")
 	}
 	// A loss may have been dated by a clock that was wrong.

@@ -34,12 +34,7 @@ func (s *Service) AdmitDeletion(ctx context.Context, t *tenant.Tenant, d shard.D
 	}
 	cluster := s.cfg.Catalog.Cluster()
 	partitions := tenant.NewLayout(t.ID, cluster.Seed, cluster.Partitions, tenant.FirstSpan(t.Settings.Partitions)).Partitions()
-	var found survey
-	if s.cfg.Catalog.Versions().Current.WritesV10() {
-		found = s.surveyV10(ctx, t)
-	} else {
-		found = s.survey(ctx, partitions, t.ID)
-	}
+	found := s.survey(ctx, partitions, t.ID)
 	if now, exists := s.cfg.Catalog.Tenant(t.ID); exists {
 		t = now
 	}
@@ -50,7 +45,7 @@ func (s *Service) AdmitDeletion(ctx context.Context, t *tenant.Tenant, d shard.D
 			"to give up what that has, an administrator runs tidemark tenant set %s loss_accepted_until=$(date +%%s)", date(t.Region.PromotedAt), t.ID)
 	}
 	isOpen := at != 0 && !t.Settings.AcceptsLoss(at)
-	if isOpen && (!d.AfterRestores || s.cfg.Catalog.Versions().Current.WritesV10()) {
+	if isOpen && !d.AfterRestores {
 		return refusef("nothing has been deleted, since the recovery of %s is still open, and a restore could bring the points back; "+wayOn, date(at), t.ID)
 	}
 	hasLists := false

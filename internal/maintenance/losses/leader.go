@@ -107,7 +107,7 @@ func (s *Service) noteStrays(ctx context.Context, r *partition.Replica) error {
 	if err != nil || len(asides) == 0 {
 		return err
 	}
-	if err := c.Sync(ctx); err != nil || c.Versions().Current.WritesV10() || c.Template().AcceptsLoss(r.RecoveredAt()) {
+	if err := c.Sync(ctx); err != nil || c.Template().AcceptsLoss(r.RecoveredAt()) {
 		return err
 	}
 	for _, aside := range asides {

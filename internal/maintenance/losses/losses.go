@@ -150,9 +150,6 @@ type Status struct {
 // Status says what a restore from the bucket has to load before the recoveries can end.
 func (s *Service) Status(ctx context.Context) Status {
 	status := Status{SetAside: map[model.Partition][]shard.Aside{}}
-	if s.cfg.Catalog.Versions().Current.WritesV10() {
-		return status
-	}
 	all := s.allPartitions()
 	found := s.survey(ctx, all, "")
 	for p, r := range found.replies {

@@ -254,9 +254,6 @@ func (r *runner) attemptGuarded(
 	if err != nil {
 		record, retryAfter = m.Failed(r.Now(), err.Error()), 0
 	}
-	if r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion().WritesV10() {
-		keepToV10(record)
-	}
 	return record, retryAfter
 }
 

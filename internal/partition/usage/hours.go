@@ -57,9 +57,6 @@ func (p *pendingFigures) take() (figures map[account]*Figures) {
 
 // date gives a new report its hour, and the figures that go with one.
 func (m *Meter) date(report *usagepb.Report, figures map[account]*Figures) {
-	if m.cfg.WritesV10() {
-		return
-	}
 	now := m.cfg.Time.Ago(0)
 	if now <= 0 {
 		now = m.cfg.Time.Now().UnixMilli() // The node has just started. It then asks for nothing to be forgotten.

@@ -49,8 +49,6 @@ type Config struct {
 		// Ago returns the latest time that is surely so old, or a negative one if that is not known.
 		Ago(time.Duration) int64
 	}
-	// WritesV10 says that reports may have no hours yet.
-	WritesV10 func() bool
 }
 
 // A Meter counts on behalf of one node, and reads the cluster's totals. It is safe for concurrent use.

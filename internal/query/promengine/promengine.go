@@ -39,9 +39,7 @@ type PushDown byte
 const (
 	NoPlans PushDown = iota
 	AllPlans
-	// HistogramSums are the plans that can take native histograms.
-	HistogramSums
-	// HistogramSumsAndQuantiles are those, and some more that need cluster version 11.
+	// HistogramSumsAndQuantiles are the plans that can take native histograms.
 	HistogramSumsAndQuantiles
 )
 
@@ -128,10 +126,7 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	plans := map[*parser.VectorSelector]Selection{}
 	planner := plan.NewPlanner(ctx)
 	planOf := planner.Plan
-	switch r.PushDown {
-	case HistogramSums:
-		planOf = planner.HistogramSum
-	case HistogramSumsAndQuantiles:
+	if r.PushDown == HistogramSumsAndQuantiles {
 		planOf = planner.HistogramSumOrQuantiles
 	}
 	if r.PushDown != NoPlans {

@@ -7,11 +7,12 @@
 package rpcpb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -38,8 +39,8 @@ type Hello struct {
 	RelayTo uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	// Whether the caller answers frames that ask if it still waits for a call. Release 0.1.0 does not, and ignores this.
 	Confirms bool `protobuf:"varint,20,opt,name=confirms,proto3" json:"confirms,omitempty"`
-	// Whether the caller also knows protocol version 12. Releases before 0.5.0 do not, and ignore this.
-	KnowsExclusive bool `protobuf:"varint,23,opt,name=knows_exclusive,json=knowsExclusive,proto3" json:"knows_exclusive,omitempty"`
+	// Whether the caller also knows protocol version 13. Releases before 0.6.0 do not, and ignore this.
+	KnowsExclusive bool `protobuf:"varint,24,opt,name=knows_exclusive,json=knowsExclusive,proto3" json:"knows_exclusive,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -134,7 +135,7 @@ var File_internal_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/rpc/rpcpb/rpc.proto\x12\ftidemark.rpc\"\xdd\x01\n" +
+	"\x1cinternal/rpc/rpcpb/rpc.proto\x12\ftidemark.rpc\"\xe3\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -143,7 +144,7 @@ const file_internal_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\x03via\x18\x05 \x01(\x06R\x03via\x12\x19\n" +
 	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x1a\n" +
 	"\bconfirms\x18\x14 \x01(\bR\bconfirms\x12'\n" +
-	"\x0fknows_exclusive\x18\x17 \x01(\bR\x0eknowsExclusiveJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17B4Z2github.com/harborlight/tidemark/internal/rpc/rpcpbb\x06proto3"
+	"\x0fknows_exclusive\x18\x18 \x01(\bR\x0eknowsExclusiveJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17J\x04\b\x17\x10\x18B4Z2github.com/harborlight/tidemark/internal/rpc/rpcpbb\x06proto3"
 
 var (
 	file_internal_rpc_rpcpb_rpc_proto_rawDescOnce sync.Once

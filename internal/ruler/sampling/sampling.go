@@ -20,12 +20,12 @@ type Notary struct {
 }
 
 // Note adds an entry to a tenant's Samplings if its rule's expression samples deltas between two times. The revision is
-// that of the entry's group, or 0. Cluster version 10 has no place for an entry.
+// that of the entry's group, or 0.
 func (n Notary) Note(ctx context.Context, t *tenant.Tenant, expr *query.Prepared, from, to int64, s tenant.Sampling, revision uint64) error {
 	isNoted := func(old tenant.Sampling) bool {
 		return old.Metric == s.Metric && old.Group == s.Group && old.From <= s.From && old.Until >= s.Until
 	}
-	if !expr.MaySample() || slices.ContainsFunc(t.Samplings, isNoted) || n.Catalog.Versions().Current.WritesV10() {
+	if !expr.MaySample() || slices.ContainsFunc(t.Samplings, isNoted) {
 		return nil
 	}
 	samples, err := n.Engine.SamplesDeltas(ctx, t.ID, expr, time.UnixMilli(from), time.UnixMilli(to))

@@ -7,7 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 )
 
-// beginFullStop keeps older releases off a disk from before cluster version 10. It refuses if this release would then
+// beginFullStop keeps older releases off a disk from before cluster version 11. It refuses if this release would then
 // refuse the bucket, since no release could start on the disk.
 func (s *survivor) beginFullStop(q RecoveryRequest) error {
 	if !q.WithoutBucket {

@@ -355,11 +355,10 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 			r.Outdated = append(r.Outdated, p)
 		}
 	}
-	forgets := r.Catalog && !s.Versions.Current.WritesV10()
-	r.Marked = forgets || len(r.Partitions)+len(r.Reset) > 0
+	r.Marked = r.Catalog || len(r.Partitions)+len(r.Reset) > 0
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
-		if forgets || slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
+		if r.Catalog || slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
 			r.Tenants = append(r.Tenants, id)
 		}
 	}
