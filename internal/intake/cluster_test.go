@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/tidemark/internal/convoy"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/intake/containment"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -105,6 +106,8 @@ type node struct {
 	metrics   *prometheus.Registry
 	memory    *budget.Budget
 	scheduler *scheduler.Scheduler
+
+	containment *containment.Service
 
 	paused atomic.Bool
 	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
@@ -207,10 +210,13 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.memory = nodeMemory
 	n.scheduler = scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size)
 	n.metrics = prometheus.NewRegistry()
+	n.containment = containment.New(containment.Config{
+		Catalog: nodeCatalog{c, n}, Network: n, Clock: &c.clock, CountActive: n.store.CountActive, Replicas: n.set,
+	})
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
-		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected,
+		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected, Containment: n.containment,
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{

@@ -102,7 +102,13 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 }
 
 func limitsSeries(refusal *limits.Refusal) bool {
-	return refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries
+	switch refusal.Reason {
+	case limits.MaxSeries, limits.MaxNewSeries:
+		return true
+	case limits.MaxSeriesPerMetric, limits.SeriesBudgets:
+		return !refusal.Final
+	}
+	return false
 }
 
 // storePart stores the series and exemplars that the job's builder has.

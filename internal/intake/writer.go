@@ -156,6 +156,8 @@ type write struct {
 
 	// refusal says why some series were left out; the others were stored.
 	refusal *limits.Refusal
+	// estimate has the limits that final refusals took to be reached.
+	estimate limits.Estimate
 	// leftOut counts their points.
 	leftOut Written
 	// warning is as in Written.
@@ -230,7 +232,7 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 		case err != nil:
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		case len(returned) == 0 && failure == nil && job.refusal != nil:
-			return job.refusal
+			return w.confirmRefusal(ctx, job)
 		case len(returned) == 0:
 			return failure
 		case job.keeper != nil:
@@ -275,6 +277,14 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 	}
 }
 
+// confirmRefusal returns the refusal of a write that has ended. It stays final only if it does not rest on an estimate.
+func (w *Writer) confirmRefusal(ctx context.Context, job *write) *limits.Refusal {
+	if job.refusal.Final {
+		job.refusal = cmp.Or(w.limiter.Confirm(ctx, job.tenant, job.estimate), job.refusal)
+	}
+	return job.refusal
+}
+
 // appendStamp appends what tells a leader which tenant of the name a batch is for.
 func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, source uint32) []byte {
 	stamp := batch.Stamp{Generation: t.Generation, Source: source}
@@ -287,7 +297,7 @@ func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, 
 // begin splits the sorted series into batches, and encodes them without labels.
 func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
-	job.refusal, job.warning = nil, ""
+	job.refusal, job.estimate, job.warning = nil, limits.Estimate{}, ""
 	job.leftOut, job.rivalled, job.repeated = Written{}, tenant.Rejection{}, tenant.Rejection{}
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]
@@ -404,6 +414,9 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 	}
 	if limiter != nil && len(job.unknown) > 0 {
 		allowed, refusal := limiter.Series(ctx, job.tenant, job.scratch)
+		if refusal != nil {
+			job.estimate.Add(refusal.Estimate)
+		}
 		for n, yes := range allowed {
 			if yes == 0 {
 				job.omit(job.unknown[n:n+1], refusal)

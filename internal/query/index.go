@@ -149,23 +149,28 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 	c := &Cardinality{}
 	var err error
 	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
-		results, err := r.fetch(ctx, []scan.Task{{Kind: scan.Cardinality, MinT: math.MinInt64, MaxT: math.MaxInt64}})
+		homes := []int64{math.MinInt64}
+		if r.tenant != nil {
+			homes = r.tenant.Layout.Homes(e.cfg.Clock.Now())
+		}
+		var tasks []scan.Task
+		for _, at := range homes {
+			tasks = append(tasks, scan.Task{Kind: scan.Cardinality, MinT: at, MaxT: math.MaxInt64})
+		}
+		results, err := r.fetch(ctx, tasks)
 		if err != nil {
 			return err
 		}
 		return r.onCore(ctx, 0, func(ctx context.Context) error {
-			// The tables are decoded, merged and written out again.
-			const growth = 4
-			parts := make([]shard.Cardinality, len(results[0]))
-			for i, result := range results[0] {
-				if err := cmp.Or(r.lease.Grow(growth*int64(len(result))), ctx.Err()); err != nil {
+			for _, result := range results {
+				parts, err := r.decodeCardinalities(ctx, result)
+				if err != nil {
 					return err
 				}
-				if err := json.Unmarshal(result, &parts[i]); err != nil {
-					return failure{ErrUnavailable, err}
-				}
+				var inHome Cardinality
+				inHome.merge(parts, rows)
+				c.raiseTo(&inHome, rows)
 			}
-			c.merge(parts, rows)
 			return nil
 		})
 	})
@@ -173,6 +178,39 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 		return nil, err
 	}
 	return c, nil
+}
+
+func (r *read) decodeCardinalities(ctx context.Context, results [][]byte) ([]shard.Cardinality, error) {
+	// The tables are decoded, merged and written out again.
+	const growth = 4
+	parts := make([]shard.Cardinality, len(results))
+	for i, result := range results {
+		if err := cmp.Or(r.lease.Grow(growth*int64(len(result))), ctx.Err()); err != nil {
+			return nil, err
+		}
+		if err := json.Unmarshal(result, &parts[i]); err != nil {
+			return nil, failure{ErrUnavailable, err}
+		}
+	}
+	return parts, nil
+}
+
+// raiseTo keeps the larger of each number, as tenant.Layout.Homes explains.
+func (c *Cardinality) raiseTo(other *Cardinality, rows int) {
+	c.Series, c.Pairs = max(c.Series, other.Series), max(c.Pairs, other.Pairs)
+	for table, others := range map[*[]shard.Count][]shard.Count{
+		&c.SeriesByMetric: other.SeriesByMetric, &c.SeriesByPair: other.SeriesByPair, &c.NewSeriesByMetric: other.NewSeriesByMetric,
+		&c.ValuesByLabel: other.ValuesByLabel, &c.BytesByLabel: other.BytesByLabel, &c.NewValuesByLabel: other.NewValuesByLabel,
+	} {
+		had := map[string]int{}
+		for _, row := range *table {
+			had[row.Name] = row.Count
+		}
+		for _, row := range others {
+			*table = append(*table, shard.Count{Name: row.Name, Count: max(0, row.Count-had[row.Name])})
+		}
+		*table = mergeCounts(*table, nil, rows)
+	}
 }
 
 // activeFor is how long a series counts as active after its last point.

@@ -17,7 +17,6 @@ import (
 
 func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	n.exportGauges()
-	statuspoll.Serve(n.network, n.report)
 	n.catalog.ServeBinding(n.host.Status, n.saveCatalogUpTo)
 	catalog.ServeFences(n.network, func(ctx context.Context, f catalog.Fence) (tenant.Span, error) {
 		r, ok := n.replicas.Get(f.Partition)
@@ -31,6 +30,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Leading: n.leadsCatalog,
 	})
+	statuspoll.Serve(n.network, n.report)
 	n.tasks = append(n.tasks, n.balancer.Run)
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter, n.checkBucketFit, n.time, n.losses)...)
 	n.routes = append(n.routes, adminapi.InitRoute(n.bootstrapper, n.lacksAlertmanager()))

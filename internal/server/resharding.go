@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
-	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -72,7 +71,7 @@ func (n *node) seriesBySpan(p model.Partition, r *partition.Replica, tenants map
 	bySpan := map[string][]int{}
 	for id := range tenants {
 		t, ok := n.catalog.Tenant(id)
-		if !ok || t.Layout.Fixed() || !limits.Overlaps(t.Layout.Spans[len(t.Layout.Spans)-1], n.time.Now()) {
+		if !ok || t.Layout.Fixed() || !t.Layout.Spans[len(t.Layout.Spans)-1].Overlaps(n.time.Now()) {
 			continue
 		}
 		counts := make([]int, len(t.Layout.Spans))

@@ -64,6 +64,7 @@ const chargeSeriesEvery = time.Second
 
 // chargeSeries keeps the budget told of that. It is apart from measuring the memory, which must not wait for a shard's lock.
 func (n *node) chargeSeries(store *shard.Store) {
+	n.store = store
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		for clock.Poll(ctx, chargeSeriesEvery) {
 			n.chargeOwed()

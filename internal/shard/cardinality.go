@@ -60,9 +60,9 @@ func (g *growth) advance(now int64, serial uint64) {
 	}
 }
 
-// Cardinality describes a tenant's known series in the given partitions. If reserve
+// Cardinality describes a tenant's known series in the given partitions. The home may be nil. If reserve
 // is not nil, it is told of the bytes that the tables take, and may forbid them.
-func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, reserve func(bytes int) error) (Cardinality, error) {
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, home *Home, reserve func(bytes int) error) (Cardinality, error) {
 	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64, Reserve: reserve}
 	sel.Room = func(series int) error { return sel.reserve(bytesPerCountedSeries * series) }
 	f, err := s.match(ctx, sel)
@@ -78,9 +78,9 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []mod
 		docs = docs[:0]
 		newDocs = newDocs[:0]
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
-			if rec.IsActive() {
+			if rec.IsActive() && home.has(rec, p.partition) {
 				docs = append(docs, doc)
-				if rec.Key.Serial() > p.growth.older {
+				if rec.Key.Serial() > p.growth.older && !home.hasMoved(rec, p.partition) {
 					newDocs = append(newDocs, doc)
 				}
 			}

@@ -9,6 +9,25 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
+// A Home is a resharded tenant's layout at one time. It puts each series in one partition, although two may have it.
+type Home struct {
+	Route func(id model.SeriesID, t int64) model.Partition
+	At    int64
+}
+
+// moveTime is how soon after a resharding a running series has its first point in its new partition, in milliseconds.
+const moveTime = 2 * 60_000
+
+func (h *Home) has(rec *seriestable.Record, p model.Partition) bool {
+	return h == nil || h.Route(rec.ID, h.At) == p
+}
+
+// hasMoved reports whether a series began in a partition just as resharding brought it there, and so is likely not new.
+func (h *Home) hasMoved(rec *seriestable.Record, p model.Partition) bool {
+	first, _ := rec.Lifetime.Bounds()
+	return h != nil && h.Route(rec.ID, max(first, math.MinInt64+moveTime)-moveTime) != p
+}
+
 // CountActive counts the known series of a selection. If counts is set, it picks among them. The selection's times do not
 // matter, but for this: if MinT is positive, it leaves out history, which no live sender has written and which ends before that.
 func (s *Store) CountActive(ctx context.Context, sel Selection, counts func(model.Labels) (bool, error)) (total int, _ error) {
@@ -32,10 +51,10 @@ func (s *Store) eachActive(ctx context.Context, sel Selection, counts func(model
 	defer s.release(f)
 	var docs []index.Doc
 	var ids []model.SeriesID
-	for i := range f.shards {
+	for i, p := range f.shards {
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
 			_, newest := rec.Lifetime.Bounds()
-			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory {
+			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory && sel.Home.has(rec, p.partition) {
 				docs, ids = append(docs, doc), append(ids, rec.ID)
 			}
 			return true

@@ -88,7 +88,7 @@ func readWhileSeriesMove(t *testing.T, seal bool, remote bucket.Bucket) {
 						}
 					}
 				}
-				_, err = store.Cardinality(t.Context(), "a", sel.Partitions, nil)
+				_, err = store.Cardinality(t.Context(), "a", sel.Partitions, nil, nil)
 				assert.NoError(t, err)
 			}
 		})

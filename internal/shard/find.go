@@ -30,6 +30,8 @@ type Selection struct {
 	ReplicaLabel string
 	// Neighbours, if set, knows where a target's other series are, beyond the Partitions.
 	Neighbours Neighbours
+	// Home, if set, has counts of active series leave out those that it puts in another partition.
+	Home *Home
 	// LateHalves are passed over after LateAfter. See pair.Pair.PassOver.
 	LateHalves []uint64
 	LateAfter  int64

@@ -57,7 +57,7 @@ func TestCountingLabelsAccountsForTheirNames(t *testing.T) {
 		sh.Append("a", Origin{}, []model.Series{point("a", start, 1, fmt.Sprint(strings.Repeat("n", nameBytes), i), "v")})
 	}
 	held := 0
-	_, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, func(bytes int) error {
+	_, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, func(bytes int) error {
 		held += bytes
 		if held > names*nameBytes {
 			return errNoRoom

@@ -288,7 +288,7 @@ func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
 	write(sh, "a", "large", 0, 3000, start)
 	sh.Forget(start)
 	write(sh, "a", "growing", 2990, 3100, start+hour)
-	c, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil)
+	c, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, []int{3110, 3102}, []int{c.Series, c.Pairs})
 	require.Equal(t, []Count{{"large", 3000}, {"growing", 110}}, c.SeriesByMetric)

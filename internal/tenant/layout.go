@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,16 @@ type Span struct {
 	// Settled is when the tenant's watermark was first seen to have caught up with the span, or zero. See
 	// Layout.FormerPartitions.
 	Settled int64 `json:"settled,omitzero"`
+}
+
+// overlapTime is how long after a span has settled the partitions of the span before may have series that have moved. It is
+// twice the time in which a series falls idle.
+const overlapTime = 40 * time.Minute
+
+// Overlaps reports whether the partitions of the span before may still have series that have moved. That holds from the
+// moment that the span exists, since a sender whose clock is fast crosses into it before a node's clock does.
+func (s Span) Overlaps(now time.Time) bool {
+	return s.Settled == 0 || now.Sub(time.UnixMilli(s.Settled)) < overlapTime
 }
 
 // FirstSpan is the span of a new tenant, which covers all time.
@@ -69,6 +80,19 @@ func (l Layout) First() model.Partition { return l.order[0] }
 
 // Fixed reports whether the tenant was never resharded, so that Route ignores the timestamp.
 func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
+
+// Homes returns a time in each span whose partitions may have active series, oldest first.
+//
+// A series that has moved is active in two partitions for a while, but Route puts it in one for each of these times. So
+// series are counted once for each, and the largest count stands: the old until all have been written again, and then the new.
+func (l Layout) Homes(now time.Time) (times []int64) {
+	for i, span := range l.Spans {
+		if i == len(l.Spans)-1 || l.Spans[i+1].Overlaps(now) {
+			times = append(times, span.From)
+		}
+	}
+	return times
+}
 
 // partitionsPerTarget is how many partitions the series of one target are hashed over.
 //

@@ -39,8 +39,8 @@ func TestANodeWithoutSeriesIsToldWhichTenantsAreLarge(t *testing.T) {
 		v := view{cluster: catalog.Cluster{Partitions: 2}, members: []catalog.Member{{ID: 1}, {ID: 2}}}
 		pollTwice := func(leaders uint32, allTenants bool) {
 			led.Store(leaders)
-			b.poll(t.Context(), v, allTenants)
-			b.poll(t.Context(), v, false)
+			b.poll(t.Context(), v, allTenants, nil)
+			b.poll(t.Context(), v, false, nil)
 		}
 
 		pollTwice(1, true)

@@ -1,7 +1,6 @@
 package balancer
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -34,13 +33,7 @@ func newGrower(t *testing.T, nodes, partitions int) *grower {
 func (g *grower) after(d time.Duration, series int) int {
 	usage := map[string]statuspoll.Usage{"a": {Series: series}, "b": {Series: g.others}}
 	g.groups[multiraft.Group(g.tenant.Layout.First())] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
-	changes := g.reshardings(g.view, []*tenant.Tenant{g.tenant}, func(string) int { return g.forecast }, d)
-	if len(changes) == 0 {
-		return 0
-	}
-	size, err := strconv.Atoi(string(changes[0].Configure.Overrides["partitions"]))
-	require.NoError(g.t, err)
-	return size
+	return g.reshardings(g.view, []*tenant.Tenant{g.tenant}, func(string) int { return g.forecast }, d)["a"].shardSize
 }
 
 func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
@@ -87,6 +80,9 @@ func TestANarrowTenantDoesNotWaitOnFullNodesWhileOthersHaveRoom(t *testing.T) {
 	g.reports[own[1]] = statuspoll.Report{ShortOfMemory: true}
 	require.Zero(t, g.after(time.Second, 1000), "it is not the cause")
 	require.Equal(t, 4, g.after(time.Second, 500_000))
+	g.others = 600_000
+	require.Zero(t, g.after(time.Second, 500_000), "a neighbour has filled the node")
+	g.others = 0
 	for id := range g.reports {
 		g.reports[id] = statuspoll.Report{ShortOfMemory: true}
 	}

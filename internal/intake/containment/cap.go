@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	methodAdmit rpc.Method = "containment.admit"
+	methodAdmit   rpc.Method = "containment.admit"
+	methodAreFull rpc.Method = "containment.are_full"
 
 	admitTimeout = 2*censusTimeout + 200*time.Millisecond
 	recountAfter = time.Second
@@ -31,6 +32,8 @@ type admitRequest struct {
 	Partitions []model.Partition `json:"partitions"`
 	// Rules is as in censusRequest.
 	Rules uint64 `json:"rules"`
+	// Homes is absent from a request of the last release.
+	Homes []*home `json:"homes,omitempty"`
 	// Series has the low halves of their IDs, by metric, and Limit is that of each metric. Both may be absent.
 	Limit  int                 `json:"limit"`
 	Series map[string][]uint64 `json:"series"`
@@ -60,19 +63,23 @@ func (q *admitRequest) claims() (all []claim) {
 	return append(all, q.Budgets...)
 }
 
-func newAdmitRequest(t *tenant.Tenant, now time.Time, fresh []model.Series) admitRequest {
-	q := admitRequest{
-		accountKey: accountKey{t.ID, t.Generation}, Partitions: t.Layout.Partitions(), Rules: rulesSum(t),
-		Limit: limits.Relax(t.Settings.MaxSeriesPerMetric, t, now), Series: map[string][]uint64{},
+func (s *Service) emptyAdmitRequest(t *tenant.Tenant, now time.Time) admitRequest {
+	return admitRequest{
+		accountKey: accountKey{t.ID, t.Generation}, Partitions: t.Layout.Partitions(), Rules: rulesSum(t), Homes: s.homesOf(t, now),
+		Limit: s.inForce(t.Settings.MaxSeriesPerMetric, t, now), Series: map[string][]uint64{},
 	}
+}
+
+func (s *Service) newAdmitRequest(t *tenant.Tenant, now time.Time, fresh []model.Series) admitRequest {
+	q := s.emptyAdmitRequest(t, now)
 	positions := map[limits.Pool]int{}
-	for _, s := range fresh {
+	for _, series := range fresh {
 		if q.Limit > 0 {
-			metric := string(s.Labels.Get(model.MetricName))
-			q.Series[metric] = append(q.Series[metric], s.ID.Lo)
+			metric := string(series.Labels.Get(model.MetricName))
+			q.Series[metric] = append(q.Series[metric], series.ID.Lo)
 		}
 		for _, b := range t.Settings.SeriesBudgets {
-			value := s.Labels.Get(b.Label)
+			value := series.Labels.Get(b.Label)
 			limit := b.Limit(value)
 			if b.DryRun || limit == 0 {
 				continue
@@ -81,9 +88,9 @@ func newAdmitRequest(t *tenant.Tenant, now time.Time, fresh []model.Series) admi
 			i, ok := positions[pool]
 			if !ok {
 				i, positions[pool] = len(q.Budgets), len(q.Budgets)
-				q.Budgets = append(q.Budgets, claim{Pool: pool, Limit: limits.Relax(limit, t, now)})
+				q.Budgets = append(q.Budgets, claim{Pool: pool, Limit: s.inForce(limit, t, now)})
 			}
-			q.Budgets[i].Series = append(q.Budgets[i].Series, s.ID.Lo)
+			q.Budgets[i].Series = append(q.Budgets[i].Series, series.ID.Lo)
 		}
 	}
 	return q
@@ -94,12 +101,12 @@ func newAdmitRequest(t *tenant.Tenant, now time.Time, fresh []model.Series) admi
 func (s *Service) OverCap(
 	ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, fresh []model.Series,
 ) map[uint64]limits.Pool {
-	q := newAdmitRequest(t, now, fresh)
+	q := s.newAdmitRequest(t, now, fresh)
 	claims := q.claims()
 	if len(claims) == 0 {
 		return nil
 	}
-	over, refused := map[uint64]limits.Pool{}, s.askOwner(ctx, owners, q)
+	over, refused := map[uint64]limits.Pool{}, askOwner(ctx, s, owners, methodAdmit, s.serveAdmit, q)
 	if len(q.Budgets) > 0 {
 		for ; len(refused) >= 2; refused = refused[2:] {
 			over[refused[0]] = claims[min(refused[1], uint64(len(claims)-1))].Pool
@@ -119,21 +126,40 @@ func (s *Service) OverCap(
 	return over
 }
 
-func (s *Service) askOwner(ctx context.Context, owners []rpc.NodeID, q admitRequest) []uint64 {
+// AreFull reports whether a count shows each of some pools to have all that it may. It asks the node that OverCap does.
+func (s *Service) AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []limits.Pool) bool {
+	q := s.emptyAdmitRequest(t, now)
+	for _, p := range pools {
+		if p.Label == model.MetricName {
+			q.Series[p.Value] = nil
+		}
+		for _, b := range t.Settings.SeriesBudgets {
+			if b.Label == p.Label {
+				q.Budgets = append(q.Budgets, claim{Pool: p, Limit: s.inForce(b.Limit([]byte(p.Value)), t, now)})
+			}
+		}
+	}
+	return askOwner(ctx, s, owners, methodAreFull, s.serveAreFull, q)
+}
+
+func askOwner[Answer any](
+	ctx context.Context, s *Service, owners []rpc.NodeID, m rpc.Method,
+	serve func(context.Context, rpc.NodeID, admitRequest) (Answer, error), q admitRequest,
+) Answer {
 	self := s.cfg.Network.Self()
 	for _, node := range owners {
 		if node == self {
 			break
 		}
 		asking, cancel := context.WithTimeout(ctx, admitTimeout)
-		refused, err := rpc.CallJSON[[]uint64](asking, s.cfg.Network, node, rpc.Write, methodAdmit, q)
+		answer, err := rpc.CallJSON[Answer](asking, s.cfg.Network, node, rpc.Write, m, q)
 		cancel()
 		if err == nil {
-			return refused
+			return answer
 		}
 	}
-	refused, _ := s.serveAdmit(ctx, self, q) // It never fails.
-	return refused
+	answer, _ := serve(ctx, self, q) // It never fails.
+	return answer
 }
 
 // An account has an estimate for each pool that has had new series lately. Admissions raise it, and counts correct it.
@@ -145,6 +171,8 @@ type account struct {
 	// admitted has the series of this period and of the last, which may be in no count yet. Asking again for one is free.
 	admitted  [2]map[uint64]bool
 	rotatedAt time.Duration
+	// censuses rises whenever one may begin.
+	censuses uint64
 	// untrimmed has the room for dropped series of the metrics that trim has yet to see to. It is nil unless that is running.
 	untrimmed map[string]int
 }
@@ -153,6 +181,10 @@ type tally struct {
 	estimate  int
 	admitted  [2]int
 	countedAt time.Duration
+	// stored is what a census found at storedAt, without any series on their way. census numbers the latest that has ended.
+	stored   int
+	storedAt time.Duration
+	census   uint64
 	// counting is closed when the census that is under way ends. It is nil if none is.
 	counting chan struct{}
 }
@@ -161,7 +193,7 @@ type tally struct {
 // full pool among its claims.
 func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) (refused []uint64, _ error) {
 	a, claims := s.accounts.get(q.accountKey), q.claims()
-	tallies := s.currentTallies(ctx, a, &q, claims)
+	tallies := s.currentTallies(ctx, a, &q, claims, func(*tally, claim) bool { return false })
 	var order []uint64
 	claimsOf := map[uint64][]int{}
 	for i, c := range claims {
@@ -197,9 +229,29 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 	return refused, nil
 }
 
-// currentTallies returns the tally of each claim, once those that are stale have been counted. The account is not locked
-// during a census, since a budget by host has as many pools as the tenant has senders.
-func (s *Service) currentTallies(ctx context.Context, a *account, q *admitRequest, claims []claim) (tallies []*tally) {
+// serveAreFull counts again the pools that no count has shown to be full, since the series that fill them may have been
+// stored only just now. A census that was under way already may have missed those, so it takes up to two.
+func (s *Service) serveAreFull(ctx context.Context, _ rpc.NodeID, q admitRequest) (areFull bool, _ error) {
+	a, claims := s.accounts.get(q.accountKey), q.claims()
+	a.mu.Lock()
+	earlier := a.censuses
+	a.mu.Unlock()
+	mayHaveFilled := func(m *tally, c claim) bool { return m.stored < c.Limit && m.census <= earlier }
+	s.currentTallies(ctx, a, &q, claims, mayHaveFilled)
+	tallies := s.currentTallies(ctx, a, &q, claims, mayHaveFilled)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, m := range tallies {
+		if m.stored < claims[i].Limit {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// currentTallies returns the tally of each claim, once those that are old or in doubt have been counted. The account is not
+// locked during a census, since a budget by host has as many pools as the tenant has senders.
+func (s *Service) currentTallies(ctx context.Context, a *account, q *admitRequest, claims []claim, isInDoubt func(*tally, claim) bool) (tallies []*tally) {
 	count := censusRequest{Tenant: q.Tenant, Partitions: q.Partitions, Rules: q.Rules}
 	counted, awaited := make(chan struct{}), map[chan struct{}]bool{}
 	var stale []*tally
@@ -209,6 +261,8 @@ func (s *Service) currentTallies(ctx context.Context, a *account, q *admitReques
 		a.pools, a.rules, a.admitted, a.rotatedAt = map[limits.Pool]*tally{}, q.Rules, [2]map[uint64]bool{{}}, now
 	}
 	a.rotate(now)
+	a.censuses++
+	number := a.censuses
 	for _, c := range claims {
 		m, known := a.pools[c.Pool]
 		if !known {
@@ -219,7 +273,7 @@ func (s *Service) currentTallies(ctx context.Context, a *account, q *admitReques
 		switch {
 		case m.counting != nil:
 			awaited[m.counting] = true
-		case known && m.countedAt >= max(a.rotatedAt, now-recountAfter):
+		case known && m.countedAt >= max(a.rotatedAt, now-recountAfter) && !isInDoubt(m, c):
 		case c.Label == model.MetricName:
 			m.counting, stale, count.Metrics = counted, append(stale, m), append(count.Metrics, c.Value)
 		default:
@@ -229,8 +283,8 @@ func (s *Service) currentTallies(ctx context.Context, a *account, q *admitReques
 	a.mu.Unlock()
 	if len(stale) > 0 {
 		// Other requests wait for this census, so it must not end with this one.
-		found := s.takeCensus(context.WithoutCancel(ctx), count)
-		a.correct(stale, found, len(found) == len(q.Partitions), s.cfg.Clock.Mono())
+		totals, isWhole := s.countPools(context.WithoutCancel(ctx), count, q.Homes)
+		a.correct(stale, totals, isWhole, number, s.cfg.Clock.Mono())
 		close(counted)
 	}
 	for ended := range awaited {
@@ -255,15 +309,16 @@ func (a *account) rotate(now time.Duration) {
 }
 
 // correct brings estimates in line with a census. One that lacks a partition can only raise them.
-func (a *account) correct(tallies []*tally, counted census, isWhole bool, now time.Duration) {
+func (a *account) correct(tallies []*tally, totals []int, isWhole bool, census uint64, now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i, m := range tallies {
-		total := 0
-		for _, counts := range counted {
-			total += counts[i]
+		total := totals[i]
+		m.estimate, m.countedAt, m.census, m.counting = max(m.estimate, total), now, census, nil
+		// A burst may make a census late now and then, and that must not keep its senders from hearing that the pool is full.
+		if isWhole || total >= m.stored || now-m.storedAt > 2*settleTime {
+			m.stored, m.storedAt = total, now
 		}
-		m.estimate, m.countedAt, m.counting = max(m.estimate, total), now, nil
 		if isWhole {
 			m.estimate = min(m.estimate, total+m.admitted[0]+m.admitted[1])
 		}

@@ -38,6 +38,8 @@ type censusRequest struct {
 	Pools []limits.Pool `json:"pools,omitempty"`
 	// Rules stands for the tenant's metric_relabel_configs. A node that has others does not count.
 	Rules uint64 `json:"rules"`
+	// Home, from cluster version 12, has the pools counted without the series that the layout of that time puts elsewhere.
+	Home *home `json:"home,omitempty"`
 	// Forget, from cluster version 10, asks the leaders to forget the dropped series, and for the number of the others.
 	Forget bool `json:"forget,omitempty"`
 	// Spares, from cluster version 11, narrows that. A partition keeps as many dropped series as Spared says, or all if
@@ -88,7 +90,7 @@ func (s *Service) takeCensus(ctx context.Context, q censusRequest) census {
 
 func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest) (census, error) {
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
-	if !ok || rulesSum(t) != q.Rules {
+	if !ok || rulesSum(t) != q.Rules || !q.Home.fits(t) {
 		return nil, errors.New("this node has other settings for the tenant")
 	}
 	if q.Forget && s.mayForget() {
@@ -111,6 +113,7 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	answer := census{}
 	for _, p := range q.Partitions {
 		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli()}
+		sel.Home = q.Home.in(t)
 		for _, pool := range pools {
 			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: pool.Label, Value: pool.Value}}
 			n, err := s.cfg.CountActive(ctx, sel, isKept)

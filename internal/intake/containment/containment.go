@@ -6,6 +6,7 @@
 //   - A tenant that has none of them costs a comparison, and no memory.
 //   - All that is known here is soft, and comes from counting the shards' active series. While a count fails, the last
 //     estimate stands. If there is none, series are let in, and max_series still holds.
+//   - Room is given out by estimates, but only a count may say for good that a pool is full. It has a moved series once.
 //   - A new series takes room in all its pools or in none. So what one pool turns away costs no other pool anything.
 //   - A series that the rules drop takes up no room under any limit. Once its own room is needed, its shard
 //     forgets it, so that it must ask for room again if the rule is lifted.
@@ -75,6 +76,7 @@ func New(cfg Config) *Service {
 	rpc.HandleJSON(cfg.Network, methodCensus, s.serveCensus)
 	s.surveyors = make(chan struct{}, maxSurveyors)
 	rpc.HandleJSON(cfg.Network, methodAdmit, s.serveAdmit)
+	rpc.HandleJSON(cfg.Network, methodAreFull, s.serveAreFull)
 	rpc.HandleJSON(cfg.Network, methodSurvey, s.serveSurvey)
 	return s
 }

@@ -43,7 +43,7 @@ type Standing struct {
 	Complete bool `json:"complete"`
 }
 
-// A Use is that of one value. Its Limit is the one in force, which is higher while the tenant is being resharded.
+// A Use is that of one value.
 type Use struct {
 	Value  string `json:"value"`
 	Series int    `json:"series"`
@@ -66,6 +66,7 @@ type surveyRequest struct {
 	Partitions []model.Partition `json:"partitions"`
 	Label      string            `json:"label"`
 	Rules      uint64            `json:"rules"`
+	Home       *home             `json:"home,omitempty"`
 }
 
 type valueCounts struct {
@@ -80,33 +81,17 @@ type survey map[model.Partition]*valueCounts
 func (s *Service) Survey(ctx context.Context, t *tenant.Tenant, b tenant.SeriesBudget, top int) Standing {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	partitions, found := t.Layout.Partitions(), survey{}
-	scatter.Gather[model.Partition, survey]{
-		Replicas: s.cfg.Catalog.Replicas,
-		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (survey, error) {
-			return rpc.CallJSON[survey](ctx, s.cfg.Network, node, rpc.Read, methodSurvey, surveyRequest{t.ID, asked, b.Label, rulesSum(t)})
-		},
-		Take: func(asked []model.Partition, answer survey) {
-			for _, p := range asked {
-				if answer[p] != nil {
-					found[p] = answer[p]
-				}
-			}
-		},
-		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(found[p] != nil, found[p] != nil) },
-		Hedge:   surveyHedge,
-	}.Run(ctx, partitions)
-
-	standing, series := Standing{SeriesBudget: b, Complete: len(found) == len(partitions)}, map[string]int{}
-	for _, counts := range found {
-		standing.Complete = standing.Complete && !counts.IsCut
-		for value, n := range counts.Series {
-			series[value] += n
+	now, standing, series := s.cfg.Clock.Now(), Standing{SeriesBudget: b, Complete: true}, map[string]int{}
+	for _, h := range s.homesOf(t, now) {
+		inHome, complete := s.surveyHome(ctx, t, b.Label, h)
+		standing.Complete = standing.Complete && complete
+		for value, n := range inHome {
+			series[value] = max(series[value], n)
 		}
 	}
-	now, uses := s.cfg.Clock.Now(), make([]Use, 0, len(series))
+	uses := make([]Use, 0, len(series))
 	for value, n := range series {
-		use := Use{value, n, limits.Relax(b.Limit([]byte(value)), t, now)}
+		use := Use{value, n, s.inForce(b.Limit([]byte(value)), t, now)}
 		if uses = append(uses, use); use.Share() >= 1 {
 			standing.Full, standing.Excess = standing.Full+1, standing.Excess+n-use.Limit
 		} else if use.IsNear() {
@@ -120,9 +105,37 @@ func (s *Service) Survey(ctx context.Context, t *tenant.Tenant, b tenant.SeriesB
 	return standing
 }
 
+func (s *Service) surveyHome(ctx context.Context, t *tenant.Tenant, label string, h *home) (series map[string]int, complete bool) {
+	partitions, found := t.Layout.Partitions(), survey{}
+	scatter.Gather[model.Partition, survey]{
+		Replicas: s.cfg.Catalog.Replicas,
+		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (survey, error) {
+			return rpc.CallJSON[survey](ctx, s.cfg.Network, node, rpc.Read, methodSurvey, surveyRequest{t.ID, asked, label, rulesSum(t), h})
+		},
+		Take: func(asked []model.Partition, answer survey) {
+			for _, p := range asked {
+				if answer[p] != nil {
+					found[p] = answer[p]
+				}
+			}
+		},
+		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(found[p] != nil, found[p] != nil) },
+		Hedge:   surveyHedge,
+	}.Run(ctx, partitions)
+
+	series, complete = map[string]int{}, len(found) == len(partitions)
+	for _, counts := range found {
+		complete = complete && !counts.IsCut
+		for value, n := range counts.Series {
+			series[value] += n
+		}
+	}
+	return series, complete
+}
+
 func (s *Service) serveSurvey(ctx context.Context, _ rpc.NodeID, q surveyRequest) (survey, error) {
 	t, ok := s.cfg.Catalog.Tenant(q.Tenant)
-	if !ok || rulesSum(t) != q.Rules {
+	if !ok || rulesSum(t) != q.Rules || !q.Home.fits(t) {
 		return nil, errors.New("this node has other settings for the tenant")
 	}
 	turn := s.surveying.get(t.ID)
@@ -136,7 +149,7 @@ func (s *Service) serveSurvey(ctx context.Context, _ rpc.NodeID, q surveyRequest
 	}
 	answer := survey{}
 	for _, p := range q.Partitions {
-		if counts, err := s.countValues(ctx, t, p, q.Label); err == nil {
+		if counts, err := s.countValues(ctx, t, p, q.Label, q.Home); err == nil {
 			answer[p] = counts
 		}
 	}
@@ -144,10 +157,10 @@ func (s *Service) serveSurvey(ctx context.Context, _ rpc.NodeID, q surveyRequest
 }
 
 // countValues counts what a census of each of the label's pools would.
-func (s *Service) countValues(ctx context.Context, t *tenant.Tenant, p model.Partition, label string) (*valueCounts, error) {
+func (s *Service) countValues(ctx context.Context, t *tenant.Tenant, p model.Partition, label string, h *home) (*valueCounts, error) {
 	sel := shard.Selection{
 		Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli(),
-		Matchers: []*labels.Matcher{{Type: labels.MatchNotEqual, Name: label}},
+		Matchers: []*labels.Matcher{{Type: labels.MatchNotEqual, Name: label}}, Home: h.in(t),
 	}
 	judge, room := s.judge(t), maxSurveyBytes
 	counts, tallies := &valueCounts{Series: map[string]int{}}, map[string]*int{}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
@@ -29,7 +30,7 @@ func TestTheBatchOfARequestThatHasEndedFollowsNoDeletion(t *testing.T) {
 			time.Sleep(silenceTimeout / 2)
 			return nil, deletions.Follow(ctx, func() { stored <- struct{}{} })
 		})
-		fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System()})
+		fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System(), Version: newest})
 		go func() { _ = fw.Run(t.Context()) }()
 
 		var r Request
@@ -66,7 +67,7 @@ func TestABatchFollowsAnElectionClosely(t *testing.T) {
 				}
 				return appendAck(newResponse(m.id, 0), 0, ack), err
 			})
-			fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System()})
+			fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System(), Version: newest})
 			go func() { _ = fw.Run(t.Context()) }()
 
 			var r Request
@@ -80,3 +81,5 @@ func TestABatchFollowsAnElectionClosely(t *testing.T) {
 		})
 	}
 }
+
+func newest() release.Version { return release.Supported().Newest }

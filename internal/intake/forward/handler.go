@@ -307,7 +307,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		data := m.batches[i]
-		s.moved = m.moved != nil && m.moved[i]
+		s.moved = m.isMoved(i)
 		t, ack := h.admit(replica, m.class, data, m.variantsOf(i), s)
 		t.position, t.class = i, m.class
 		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])

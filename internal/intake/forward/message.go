@@ -176,6 +176,8 @@ func (m *message) variantsOf(i int) []byte {
 	return m.variants[i]
 }
 
+func (m *message) isMoved(i int) bool { return m.moved != nil && m.moved[i] }
+
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	v := byte(version)

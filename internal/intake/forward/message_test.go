@@ -4,12 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 func FuzzMessage(f *testing.F) {
-	f.Add(appendMessage(nil, 99, Backfill, flushLinger, []*Item{{Partition: 511, Batch: []byte("one")}, {Partition: 3}}))
-	f.Add(appendMessage(nil, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), age: flushInterval}, {Partition: 3}}))
-	f.Add(appendMessage(nil, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), Variants: []byte{0}}, {Partition: 3}}))
+	f.Add(appendMessage(nil, release.V12, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), Moved: true}, {Partition: 3}}))
+	f.Add(appendMessage(nil, release.V12, 99, Backfill, flushLinger, []*Item{{Partition: 511, Batch: []byte("one")}, {Partition: 3}}))
+	f.Add(appendMessage(nil, release.V12, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), age: flushInterval}, {Partition: 3}}))
+	f.Add(appendMessage(nil, release.V12, 99, Live, 0, []*Item{{Partition: 1, Batch: []byte("one"), Variants: []byte{0}}, {Partition: 3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var first, second message
 		if first.decode(body) != nil {
@@ -17,13 +20,14 @@ func FuzzMessage(f *testing.F) {
 		}
 		var items []*Item
 		for i, p := range first.partitions {
-			items = append(items, &Item{Partition: p, Batch: first.batches[i], age: first.ages[i], Variants: first.variantsOf(i)})
+			items = append(items, &Item{Partition: p, Batch: first.batches[i], age: first.ages[i], Variants: first.variantsOf(i), Moved: first.isMoved(i)})
 		}
-		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.linger, items)))
+		require.NoError(t, second.decode(appendMessage(nil, release.V12, first.id, first.class, first.linger, items)))
 		for i := range items {
 			require.Equal(t, first.variantsOf(i), second.variantsOf(i))
+			require.Equal(t, first.isMoved(i), second.isMoved(i))
 		}
-		first.variants, second.variants = nil, nil
+		first.variants, second.variants, first.moved, second.moved = nil, nil, nil, nil
 		require.Equal(t, first, second)
 	})
 }

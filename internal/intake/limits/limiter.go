@@ -27,9 +27,8 @@ const (
 	SeriesIdle = 20 * time.Minute
 	// MaxAhead is how far in the future a point's timestamp may be.
 	MaxAhead = 10 * time.Minute
-	// After a resharding each series is in two partitions until it is settled and the old one has forgotten it.
-	reshardOverlap = 2 * SeriesIdle
-	reshardBurst   = 5 * time.Minute
+	// The rate of new series is not limited until reshardBurst after a resharding.
+	reshardBurst = 5 * time.Minute
 )
 
 // Config configures a Limiter.
@@ -82,6 +81,9 @@ type tenantState struct {
 	refusal      *Refusal
 	refusedAt    time.Duration
 	refusedUnder *tenant.Tenant
+	// fullAt is when a count last found the tenant at max_series, and fullUnder has the settings of that time.
+	fullAt    time.Duration
+	fullUnder *tenant.Tenant
 }
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
@@ -288,7 +290,7 @@ func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	c := quotaRequest{tenant: t.ID, generation: t.Generation, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
 		age := l.clock.Now().Sub(time.UnixMilli(span.From))
-		if l.overlaps(span) {
+		if span.Overlaps(l.clock.Now()) {
 			c.maxSeries += s.MaxSeries
 		}
 		if age < reshardBurst {
@@ -308,12 +310,18 @@ func refuseSeries(t *tenant.Tenant, g *quotaGrant, culprit string) *Refusal {
 		"tenant %s may have %d active series and has %d%s. Points of its existing series are stored",
 		t.ID, t.Settings.MaxSeries, g.active, culprit)
 	refusal.Final = t.Settings.OverSeriesLimit == tenant.Reject
+	refusal.Estimate.total = refusal.Final
 	return refusal
+}
+
+// owners lists the nodes that may keep a tenant's accounts, in the order in which they are asked.
+func (l *Limiter) owners(t *tenant.Tenant) []rpc.NodeID {
+	return slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
 }
 
 // ask takes a quota request to the first of the tenant's quota owners that answers, and in the end to this node's own.
 func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) quotaGrant {
-	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
+	owners := l.owners(t)
 	for range owners {
 		node := l.failed.firstHealthy(owners, l.clock.Mono())
 		if node == 0 || node == l.network.Self() {

@@ -238,9 +238,9 @@ func TestAReshardingIsNotMistakenForABurst(t *testing.T) {
 		require.Nil(t, w.create(0, numbered("m", 0, 100)))
 		w.tenant.Layout = tenant.NewLayout("team", 1, 512, tenant.FirstSpan(8), tenant.Span{From: time.Now().UnixMilli(), ShardSize: 64})
 		require.Nil(t, w.create(0, numbered("moved", 0, 100)))
-		time.Sleep(reshardOverlap)
+		time.Sleep(2 * SeriesIdle)
 		w.tenant.Layout.Spans[1].Settled = time.Now().UnixMilli()
-		time.Sleep(reshardOverlap)
+		time.Sleep(2 * SeriesIdle)
 		require.Equal(t, MaxSeries, w.create(0, numbered("more", 0, 1)).Reason)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,14 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
-
-func (l *Limiter) overlaps(span tenant.Span) bool { return Overlaps(span, l.clock.Now()) }
-
-// Overlaps reports whether the partitions of the span before may still have series that have moved. That holds from the
-// moment that the span exists, since a sender whose clock is fast crosses into it before this node's clock does.
-func Overlaps(span tenant.Span, now time.Time) bool {
-	return span.Settled == 0 || now.Sub(time.UnixMilli(span.Settled)) < reshardOverlap
-}
 
 // otherHomes returns the partitions in which a series may be active, apart from the one that its points are for.
 // All its points must be for one partition.
@@ -37,7 +28,7 @@ func (l *Limiter) otherHomes(layout tenant.Layout, s *model.Series) (homes []mod
 	}
 	for i, span := range layout.Spans {
 		p := layout.Route(s.ID, span.From)
-		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].From || l.overlaps(layout.Spans[i+1])
+		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].From || layout.Spans[i+1].Overlaps(l.clock.Now())
 		if inUse && p != layout.Route(s.ID, at) && !slices.Contains(homes, p) {
 			homes = append(homes, p)
 		}

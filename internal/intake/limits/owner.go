@@ -196,6 +196,19 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	}
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
+	maps.Copy(a.counts, owner.gatherCounts(ctx, c))
+	total := 0
+	for _, n := range a.counts {
+		total += n
+	}
+	total -= owner.freeDroppedRoom(ctx, c, a, total)
+	a.estimate = a.corrected(total)
+	a.countedAt = owner.clock.Mono()
+	a.countedFor = c.maxSeries
+}
+
+// gatherCounts leaves out the partitions that do not answer in time.
+func (owner *QuotaOwner) gatherCounts(ctx context.Context, c *quotaRequest) map[model.Partition]int {
 	counted := map[model.Partition]int{}
 	scatter.Gather[model.Partition, map[model.Partition]int]{
 		Replicas: owner.placement.Replicas,
@@ -209,15 +222,7 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 		},
 		Hedge: countHedge,
 	}.Run(ctx, c.partitions)
-	maps.Copy(a.counts, counted)
-	total := 0
-	for _, n := range a.counts {
-		total += n
-	}
-	total -= owner.freeDroppedRoom(ctx, c, a, total)
-	a.estimate = a.corrected(total)
-	a.countedAt = owner.clock.Mono()
-	a.countedFor = c.maxSeries
+	return counted
 }
 
 // corrected returns the estimate, given a count that may lack the latest grants.

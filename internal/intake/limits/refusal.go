@@ -44,6 +44,8 @@ type Refusal struct {
 	RetryAfter time.Duration
 	// Final says that the sender must not try again.
 	Final bool
+	// Estimate is what a final refusal takes to be full. See Limiter.Confirm.
+	Estimate Estimate
 }
 
 func (r *Refusal) Error() string { return r.Reason + ": " + r.Detail }

@@ -3,6 +3,7 @@ package limits
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 type Containment interface {
 	// OverCap returns which of some new series have no room, by ID.Lo, each with the pool that is full.
 	OverCap(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, fresh []model.Series) map[uint64]Pool
+	// AreFull reports whether a count shows each of some pools to have all that it may.
+	AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []Pool) bool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
 	// Release has as many of those forgotten as are needed, and returns how many of the active ones no longer count.
@@ -51,16 +54,7 @@ type Pool struct {
 	Value string `json:"value"`
 }
 
-// Relax returns what a cap is raised to while a resharding counts series twice, as max_series is.
-func Relax(limit int, t *tenant.Tenant, now time.Time) int {
-	relaxed := limit
-	for _, span := range t.Layout.Spans[1:] {
-		if Overlaps(span, now) {
-			relaxed = max(relaxed, relaxed+limit) // It may be near the largest int.
-		}
-	}
-	return relaxed
-}
+func (p Pool) isBudget() bool { return p.Label != model.MetricName }
 
 // overCap applies max_series_per_metric and series_budgets.
 func (l *Limiter) overCap(ctx context.Context, t *tenant.Tenant, fresh []model.Series) map[uint64]Pool {
@@ -70,8 +64,7 @@ func (l *Limiter) overCap(ctx context.Context, t *tenant.Tenant, fresh []model.S
 	if len(t.Settings.RejectedMetrics) > 0 { // Their series must take no room in a budget.
 		fresh = slices.DeleteFunc(slices.Clone(fresh), func(s model.Series) bool { return t.Settings.Rejects(s.Labels.Get(model.MetricName)) })
 	}
-	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
-	return l.owner.containment.OverCap(ctx, t, l.clock.Now(), owners, fresh)
+	return l.owner.containment.OverCap(ctx, t, l.clock.Now(), l.owners(t), fresh)
 }
 
 // noRoom is the refusal of a series whose pool is full.
@@ -135,13 +128,19 @@ func (l *Limiter) newSeries(ctx context.Context, t *tenant.Tenant, fresh []model
 		}
 		next++
 	}
-	if refusal != nil {
-		return allowed, refusal
+	if full, isOver := over[fresh[first].ID.Lo]; refusal == nil && isOver {
+		refusal = noRoom(t, full, fresh[first].Labels)
+	} else if refusal == nil {
+		refusal = chosenRejection(t, fresh[first].Labels)
 	}
-	if full, ok := over[fresh[first].ID.Lo]; ok {
-		return allowed, noRoom(t, full, fresh[first].Labels)
+	if refusal.Final {
+		refusal.Estimate.addPools(maps.Values(over))
 	}
+	return allowed, refusal
+}
+
+func chosenRejection(t *tenant.Tenant, series model.Labels) *Refusal {
 	detail := fmt.Sprintf("tenant %s has chosen to reject new series of %s, such as %s; tidemark tenant allow undoes that. The rest of the request is stored",
-		t.ID, fresh[first].Labels.Get(model.MetricName), fresh[first].Labels.WithoutHalf())
-	return allowed, &Refusal{Reason: Rejected, Detail: detail, Final: true}
+		t.ID, series.Get(model.MetricName), series.WithoutHalf())
+	return &Refusal{Reason: Rejected, Detail: detail, Final: true}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // run does the tasks one after the other, on a core.
@@ -34,7 +35,7 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 		case Keys:
 			results[i], err = x.listKeys(ctx, t)
 		case Cardinality:
-			results[i], err = x.cardinality(ctx)
+			results[i], err = x.cardinality(ctx, t)
 		default:
 			results[i], err = x.fromIndex(ctx, t)
 		}
@@ -180,8 +181,13 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (_ pieces, err error
 	return pieces{result}, nil
 }
 
-func (x *execution) cardinality(ctx context.Context) (pieces, error) {
-	cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, func(bytes int) error { return x.Grow(int64(bytes)) })
+// cardinality counts each series of a resharded tenant in the partition that it had at the task's MinT.
+func (x *execution) cardinality(ctx context.Context, t *Task) (pieces, error) {
+	var home *shard.Home
+	if len(x.layout.Spans) > 1 {
+		home = &shard.Home{Route: x.layout.Route, At: max(t.MinT, x.layout.Homes(x.cfg.Clock.Now())[0])}
+	}
+	cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, home, func(bytes int) error { return x.Grow(int64(bytes)) })
 	if err != nil {
 		return nil, err
 	}
