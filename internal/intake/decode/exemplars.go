@@ -178,7 +178,7 @@ func (d *otlpDecoder) giveExemplars(bound float64) {
 	for n := len(d.exemplars); n > 0 && !(d.exemplars[n-1].v > bound); n-- {
 		e := d.exemplars[n-1]
 		d.exemplars = d.exemplars[:n-1]
-		if d.readExemplarLabels(e.message) == nil {
+		if d.readExemplarLabels(e.message) == nil && d.exemplar.refusal == "" {
 			d.b.Exemplar(cmp.Or(e.t, d.t), e.v, d.exemplar.pairs)
 		} else {
 			d.b.skippedExemplars++
@@ -203,7 +203,7 @@ func (d *otlpDecoder) readExemplarLabels(message []byte) error {
 	return f.err
 }
 
-// addID adds a trace's or a span's ID in hexadecimal. OTLP's JSON has it in that form already, but protojson has taken it
+// addID adds a trace's or a span's ID in hexadecimal. OTLP's JSON has it in that form already, but the transcoder has taken it
 // for base64 and so made it half as long again. Encoding it in base64 gives the text back.
 func (a *attributes) addID(name string, id []byte, size int) {
 	start := len(a.text)

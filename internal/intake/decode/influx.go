@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 	"github.com/zeebo/xxh3"
@@ -71,7 +72,8 @@ func (l *line) readAll(body []byte, b *Builder) {
 			if at >= tryFrom {
 				whole = entrySize(rest)
 			}
-			if whole > size && l.readOne(rest[:whole], b) {
+			isText := utf8.Valid(rest[:whole])
+			if isText && whole > size && l.readOne(rest[:whole], b) || !isText && l.readWithoutStrings(rest[:whole], b) {
 				at += whole
 				continue
 			}
@@ -108,15 +110,30 @@ func (l *line) readOne(text []byte, b *Builder) bool {
 	return true
 }
 
+// readWithoutStrings is readOne for a text that is not UTF-8. The library refuses that even in a string, which is not stored.
+func (l *line) readWithoutStrings(text []byte, b *Builder) bool {
+	if !b.fits(len(text)) {
+		return false
+	}
+	blanked := bytes.Clone(text)
+	walkEntry(text, func(i int) { blanked[i] = '?' })
+	return l.readOne(blanked, b)
+}
+
 func firstLineSize(text []byte) int { return cmp.Or(bytes.IndexByte(text, '\n')+1, len(text)) }
 
 // entrySize finds the first end of a line that is not in a string.
-func entrySize(text []byte) int {
+func entrySize(text []byte) int { return walkEntry(text, func(int) {}) }
+
+// walkEntry is entrySize, and tells of each byte in a string that is not ASCII.
+func walkEntry(text []byte, notASCII func(at int)) int {
 	var inFields, inString bool
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
-		case c == '\\' && i+1 < len(text) && text[i+1] != '\n':
+		case c == '\\' && i+1 < len(text) && text[i+1] != '\n' && text[i+1] < utf8.RuneSelf:
 			i++
+		case c >= utf8.RuneSelf && inString:
+			notASCII(i)
 		case c == ' ':
 			inFields = true
 		case c == '"' && inFields && (inString || text[i-1] == '='):

@@ -31,12 +31,14 @@ type attributes struct {
 	asPrometheus bool
 	// sortsMaps gives a map one spelling, in whichever order its keys were sent.
 	sortsMaps bool
+	// refusal, unless empty, says why one of them cannot become a label.
+	refusal string
 }
 
 func (a *attributes) reset() {
 	a.pairs = a.pairs[:0]
 	a.text = a.text[:0]
-	a.spelling = 0
+	a.spelling, a.refusal = 0, ""
 }
 
 func (a *attributes) add(keyValue []byte, b *Builder) error {
@@ -51,7 +53,8 @@ func (a *attributes) add(keyValue []byte, b *Builder) error {
 	case f.tag == 1<<3|wireBytes:
 		value = f.bytes
 	case len(value) > maxValueBytes:
-		return fmt.Errorf("%w: the attribute %s has over 1 MiB", ErrTooLarge, quote(key))
+		a.refusal = fmt.Sprintf("its attribute %s has over 1 MiB", quote(key))
+		return nil
 	default:
 		err = a.appendValue(value, 0, b)
 		value = a.text[start:]
@@ -80,7 +83,8 @@ func splitKeyValue(message []byte) (key, value []byte, err error) {
 // appendValue spells an AnyValue at the end of a.text. Lists and maps become JSON.
 func (a *attributes) appendValue(value []byte, depth int, b *Builder) error {
 	if depth > maxValueDepth {
-		return fmt.Errorf("an attribute is nested over %d deep", maxValueDepth)
+		a.refusal = fmt.Sprintf("an attribute is nested over %d deep", maxValueDepth)
+		return nil
 	}
 	f := fields{rest: value}
 	f.next()

@@ -2,15 +2,14 @@ package decode
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
-	"math"
 	"slices"
-	"strconv"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
@@ -18,26 +17,49 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// This file is a shortcut from OTLP's JSON to its protobuf, which builds no message in between. It knows JSON as
-// exporters write it. protojson judges all else, so the shortcut never decides that a request is bad.
+// This file turns OTLP's JSON into its protobuf. protojson could do that, but it fails as a whole for one bad value, and
+// a cumulative series is in every export of its process. Here only bad syntax fails a request. A bad value costs the
+// innermost exemplar, point, metric, scope or resource that it lies in.
 
-// maxPlainDepth allows for attributes that are lists of maps. Each level may move its contents once.
-const maxPlainDepth = 16
+// maxJSONDepth is well beyond maxValueDepth. Each level may move its contents once.
+const maxJSONDepth = 64
 
-var errNotPlain = errors.New("the JSON is not plain")
+// OTLPJSON is OTLP for the same message in JSON.
+func OTLPJSON(body []byte, b *Builder) error {
+	// Two bytes of a list can take nine in protobuf, and an object may become a series. So the room is asked for first.
+	const objectBytes, elementBytes = 160, 16
+	if !b.fits(2*len(body) + objectBytes*bytes.Count(body, []byte("{")) + elementBytes*bytes.Count(body, []byte(","))) {
+		return b.err
+	}
+	encoded, err := b.transcode(bytes.TrimPrefix(body, byteOrderMark))
+	if err != nil {
+		return fmt.Errorf("the body is not OTLP in JSON: %.300v", err)
+	}
+	return OTLP(encoded, b)
+}
 
 // A jsonMessage is the fields of one kind of message.
 type jsonMessage struct{ fields []jsonField }
 
 type jsonField struct {
-	name   string
-	number protowire.Number
-	kind   protoreflect.Kind
-	isList bool
+	// name is the usual spelling, and protoName the one with underscores.
+	name, protoName string
+	number          protowire.Number
+	kind            protoreflect.Kind
+	isList          bool
 	// bit is shared by the fields that exclude each other.
 	bit     uint64
 	message *jsonMessage
 	enum    protoreflect.EnumDescriptor
+	// part names an element that can be left out without changing what the others mean, and is empty for all else.
+	part        string
+	namesMetric bool
+}
+
+const exemplarPart, metricPart = "an exemplar", "a metric"
+
+var jsonParts = map[string]string{
+	"resourceMetrics": "a resource", "scopeMetrics": "a scope", "metrics": metricPart, "dataPoints": "a point", "exemplars": exemplarPart,
 }
 
 var metricsInJSON = sync.OnceValue(func() *jsonMessage {
@@ -59,79 +81,136 @@ func describeMessage(d protoreflect.MessageDescriptor, known map[protoreflect.Fu
 		if choice := f.ContainingOneof(); choice != nil {
 			first = choice.Fields().Get(0)
 		}
-		nested := describeMessage(f.Message(), known)
-		m.fields = append(m.fields, jsonField{f.JSONName(), f.Number(), f.Kind(), f.IsList(), 1 << first.Index(), nested, f.Enum()})
+		m.fields = append(m.fields, jsonField{
+			name: f.JSONName(), protoName: f.TextName(), number: f.Number(), kind: f.Kind(), isList: f.IsList(), bit: 1 << first.Index(),
+			message: describeMessage(f.Message(), known), enum: f.Enum(), part: jsonParts[f.JSONName()],
+			namesMetric: d.Name() == "Metric" && f.Name() == "name",
+		})
 	}
 	return m
 }
 
-// plainJSON returns a request as protobuf, or reports false. The result is valid for as long as b's series are.
-func (b *Builder) plainJSON(body []byte) (encoded []byte, ok bool) {
-	// jx repairs what is not UTF-8, and half of a surrogate pair.
-	isText := utf8.Valid(body) && !bytes.Contains(body, []byte(`\ud`)) && !bytes.Contains(body, []byte(`\uD`))
-	if b.rules.noShortcuts || !isText {
-		return nil, false
+func (m *jsonMessage) find(name []byte) *jsonField {
+	for i := range m.fields {
+		if f := &m.fields[i]; f.name == string(name) || f.protoName == string(name) {
+			return f
+		}
 	}
-	t := transcoder{out: b.transcoded[:0], room: len(body)}
+	return nil
+}
+
+// transcode returns a request as protobuf. The result is valid for as long as b's series are.
+func (b *Builder) transcode(body []byte) ([]byte, error) {
+	t := transcoder{b: b, out: b.transcoded[:0]}
 	t.in.ResetBytes(body)
 	err := t.message(metricsInJSON(), 0)
-	b.transcoded = t.out
-	return t.out, err == nil && t.in.Skip() == io.EOF
+	switch b.transcoded = t.out; {
+	case err != nil:
+		return nil, err
+	case t.bad != nil:
+		return nil, fmt.Errorf("it must have one list of %s", t.bad.name)
+	case t.in.Skip() != io.EOF:
+		return nil, errors.New("something follows its end")
+	}
+	return t.out, nil
 }
 
 type transcoder struct {
+	b   *Builder
 	in  jx.Decoder
 	out []byte
-	// room bounds out, for which no more memory has been reserved than the JSON takes.
-	room int
+	// bad is the first field of the current part that has a bad value.
+	bad *jsonField
+	// metric is the current one's name, if that has been read.
+	metric []byte
 }
 
 func (t *transcoder) message(m *jsonMessage, depth int) error {
 	var seen uint64
 	return t.in.ObjBytes(func(_ *jx.Decoder, name []byte) error {
-		for i := range m.fields {
-			f := &m.fields[i]
-			if f.name != string(name) {
-				continue
-			}
-			if seen&f.bit != 0 {
-				return errNotPlain
-			}
-			if seen |= f.bit; f.isList {
-				return t.in.Arr(func(*jx.Decoder) error { return t.value(f, depth) })
-			}
-			return t.value(f, depth)
+		f := m.find(name)
+		if f == nil || t.in.Next() == jx.Null {
+			return t.in.Skip()
 		}
-		return errNotPlain
+		if seen&f.bit != 0 || f.isList != (t.in.Next() == jx.Array) {
+			return t.skipBad(f)
+		}
+		switch seen |= f.bit; {
+		case f.part != "":
+			return t.in.Arr(func(*jx.Decoder) error { return t.part(f, depth) })
+		case f.isList:
+			return t.in.Arr(func(*jx.Decoder) error { return t.value(f, depth) })
+		}
+		return t.value(f, depth)
 	})
 }
 
-func (t *transcoder) value(f *jsonField, depth int) error {
+// part is value for an element that is left out if it has a bad value.
+func (t *transcoder) part(f *jsonField, depth int) error {
+	start, outer := len(t.out), t.bad
+	t.bad = nil
+	err := t.value(f, depth)
+	if t.bad != nil {
+		t.out = t.out[:start]
+		t.reject(f.part)
+	}
+	if t.bad = outer; f.part == metricPart {
+		t.metric = nil
+	}
+	return err
+}
+
+func (t *transcoder) reject(part string) {
 	switch {
-	case depth > maxPlainDepth || len(t.out) > t.room:
-		return errNotPlain
-	case f.message != nil:
+	case part == exemplarPart:
+		t.b.skippedExemplars++
+	case t.metric != nil:
+		t.b.Reject("metric %s: %s has %q twice, out of range, too deep or of the wrong type", quote(t.metric), part, t.bad.name)
+	default:
+		t.b.Reject("%s has %q twice, out of range, too deep or of the wrong type", part, t.bad.name)
+	}
+}
+
+func (t *transcoder) skipBad(f *jsonField) error {
+	t.bad = cmp.Or(t.bad, f)
+	return t.in.Skip()
+}
+
+func (t *transcoder) value(f *jsonField, depth int) error {
+	isText := f.kind == protoreflect.StringKind || f.kind == protoreflect.BytesKind
+	switch next := t.in.Next(); {
+	case f.message != nil && next == jx.Object && depth < maxJSONDepth:
 		return t.nested(f, depth+1)
-	case f.kind == protoreflect.BoolKind:
+	case f.kind == protoreflect.BoolKind && next == jx.Bool:
 		yes, err := t.in.Bool()
 		t.out = protowire.AppendVarint(t.tagged(f, protowire.VarintType), protowire.EncodeBool(yes))
 		return err
-	case f.kind == protoreflect.StringKind || f.kind == protoreflect.BytesKind:
-		text, err := t.in.StrBytes()
-		if err == nil && f.kind == protoreflect.BytesKind {
-			if len(text)%4 != 0 {
-				return errNotPlain
-			}
-			text, err = base64.StdEncoding.AppendDecode(nil, text)
+	case isText && next == jx.String:
+		return t.text(f)
+	case f.message == nil && !isText && f.kind != protoreflect.BoolKind && (next == jx.Number || next == jx.String):
+		return t.numeral(f)
+	}
+	return t.skipBad(f)
+}
+
+// text passes on bytes that are not UTF-8, for the Builder to judge. Half of a surrogate pair becomes U+FFFD.
+func (t *transcoder) text(f *jsonField) error {
+	text, err := t.in.StrBytes()
+	if f.kind == protoreflect.BytesKind {
+		encoding := base64.RawStdEncoding
+		if bytes.ContainsAny(text, "-_") {
+			encoding = base64.RawURLEncoding
 		}
-		t.out = protowire.AppendBytes(t.tagged(f, protowire.BytesType), text)
-		return err
+		var bad error
+		if text, bad = encoding.AppendDecode(nil, bytes.TrimRight(text, "=\r\n")); bad != nil {
+			t.bad = cmp.Or(t.bad, f)
+		}
 	}
-	text, err := t.numeral(f)
-	if err != nil {
-		return err
+	t.out = protowire.AppendBytes(t.tagged(f, protowire.BytesType), text)
+	if f.namesMetric {
+		t.metric = text // It lies in the body, or in memory of its own.
 	}
-	return t.number(f, text)
+	return err
 }
 
 func (t *transcoder) tagged(f *jsonField, wire protowire.Type) []byte {
@@ -147,65 +226,6 @@ func (t *transcoder) nested(f *jsonField, depth int) error {
 	length := binary.AppendUvarint(buffer[:0], uint64(len(t.out)-start))
 	if t.out[start-1] = length[0]; len(length) > 1 {
 		t.out = slices.Insert(t.out, start, length[1:]...)
-	}
-	return err
-}
-
-// numeral returns the text of a number, of an integer in quotes, or of the number that an enumeration's name stands for.
-func (t *transcoder) numeral(f *jsonField) ([]byte, error) {
-	if t.in.Next() == jx.Number {
-		text, err := t.in.Raw()
-		return bytes.TrimSpace(text), err
-	}
-	text, err := t.in.StrBytes()
-	if f.enum != nil {
-		if named := f.enum.Values().ByName(protoreflect.Name(text)); named != nil {
-			return strconv.AppendInt(nil, int64(named.Number()), 10), err
-		}
-		return nil, errNotPlain
-	}
-	digits := bytes.TrimPrefix(text, []byte("-"))
-	isCanonical := string(text) == "0" || (len(digits) > 0 && isDigit(digits[0]) && digits[0] != '0')
-	if !isCanonical || f.kind == protoreflect.DoubleKind {
-		return nil, errNotPlain
-	}
-	return text, err
-}
-
-func (t *transcoder) number(f *jsonField, text []byte) (err error) {
-	var bits uint64
-	var signed int64
-	wire := protowire.VarintType
-	switch f.kind {
-	case protoreflect.DoubleKind:
-		var v float64
-		v, err = strconv.ParseFloat(string(text), 64)
-		bits, wire = math.Float64bits(v), protowire.Fixed64Type
-	case protoreflect.Fixed64Kind:
-		wire = protowire.Fixed64Type
-		fallthrough
-	case protoreflect.Uint64Kind:
-		bits, err = strconv.ParseUint(string(text), 10, 64)
-	case protoreflect.Uint32Kind:
-		bits, err = strconv.ParseUint(string(text), 10, 32)
-	case protoreflect.EnumKind:
-		bits, err = strconv.ParseUint(string(text), 10, 31)
-	case protoreflect.Sfixed64Kind:
-		wire = protowire.Fixed64Type
-		fallthrough
-	case protoreflect.Int64Kind:
-		signed, err = strconv.ParseInt(string(text), 10, 64)
-		bits = uint64(signed)
-	case protoreflect.Sint32Kind:
-		signed, err = strconv.ParseInt(string(text), 10, 32)
-		bits = protowire.EncodeZigZag(signed)
-	default:
-		return errNotPlain
-	}
-	if wire == protowire.Fixed64Type {
-		t.out = binary.LittleEndian.AppendUint64(t.tagged(f, wire), bits)
-	} else {
-		t.out = binary.AppendUvarint(t.tagged(f, wire), bits)
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 // plainFloat is a shortcut for float. It reports false, and stores nothing, unless the series is plain.
 func (d *otlpDecoder) plainFloat(suffix string, label []byte, bound, v float64) bool {
 	b := d.b
-	isUsual := d.refusal == "" && len(d.exemplars) == 0
+	isUsual := d.whyRefused() == "" && len(d.exemplars) == 0
 	if !isUsual || d.stale || len(d.name) == 0 || !d.shareLabels() {
 		return false
 	}

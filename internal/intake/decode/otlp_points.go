@@ -69,10 +69,19 @@ func (d *otlpDecoder) open(suffix string) bool {
 			d.b.Label(p.name, p.value)
 		}
 	}
-	if d.refusal != "" {
-		d.b.Drop("%s", d.refusal)
+	why := d.whyRefused()
+	if why != "" {
+		d.b.Drop("%s", why)
 	}
-	return d.refusal == ""
+	return why == ""
+}
+
+// whyRefused is empty unless the current point, or something that it lies in, cannot be stored.
+func (d *otlpDecoder) whyRefused() string {
+	if len(d.refusal)+len(d.point.refusal)+len(d.scope.refusal)+len(d.resource.refusal) == 0 {
+		return ""
+	}
+	return cmp.Or(d.refusal, d.point.refusal, d.scope.refusal, d.resource.refusal)
 }
 
 // float stores one value of the current point, with one more label if that is not nil.

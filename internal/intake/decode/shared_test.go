@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -189,7 +190,7 @@ const everyKindOfJSON = `{"resourceMetrics": [{"resource": {"droppedAttributesCo
 		{"timeUnixNano": 1000000000, "count": "3", "scale": -1, "positive": {"offset": -2, "bucketCounts": ["1", 2, "0"]}}]}}]}]}]}
 `
 
-func FuzzShortcutOfJSON(f *testing.F) {
+func FuzzJSONIsReadAsProtojsonReadsIt(f *testing.F) {
 	plain := [][]byte{[]byte(everyKindOfJSON)}
 	for rng := rand.New(rand.NewPCG(1, 2)); len(plain) < 30; {
 		body, err := protojson.Marshal(someMetrics(rng))
@@ -197,13 +198,11 @@ func FuzzShortcutOfJSON(f *testing.F) {
 		plain = append(plain, body)
 	}
 	for _, body := range plain {
-		_, taken := new(Builder).plainJSON(body)
-		require.True(f, taken, "%s", body)
 		f.Add(body)
 	}
 	for usual, odd := range map[string][]string{
-		`"3"`:       {`"03"`, `"+3"`, `03`, `3.0`, `"3 "`, `null`, `-3`, `"3", "count": "4"`, `"3",`},
-		`-1.5e3`:    {`1.`, `-.5`, `1e999`, `"NaN"`, `"0x1"`, `-0`},
+		`"3"`:       {`"03"`, `"+3"`, `03`, `3.0`, `"3 "`, `null`, `-3`, `"3", "count": "4"`, `"3",`, `"0.3e1"`, `3, "later": [{}]`, `3, "zero_count": 1`},
+		`-1.5e3`:    {`1.`, `-.5`, `1e999`, `"NaN"`, `"-Infinity"`, `"2"`, `"0x1"`, `-0`},
 		`false`:     {`false, "intValue": 1`, `"false"`, `0`},
 		`\u00e9`:    {`\ud800`, "\xff", "\x01", `\x`},
 		`"aGk="`:    {`"aGk"`, `"a-k="`, `"aG\nk="`},
@@ -214,15 +213,16 @@ func FuzzShortcutOfJSON(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		encoded, taken := new(Builder).plainJSON(body)
-		if !taken {
+		var want, got otlp.MetricsData
+		var b Builder
+		encoded, err := b.transcode(body)
+		// protojson lets a few slips of syntax pass, such as a number that ends in e.
+		if (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONDepth}).Unmarshal(body, &want) != nil || !json.Valid(body) {
 			return
 		}
-		var want, got otlp.MetricsData
-		require.NoError(t, protojson.Unmarshal(body, &want))
+		require.NoError(t, err)
+		require.NoError(t, b.Invalid())
 		require.NoError(t, proto.Unmarshal(encoded, &got))
 		require.True(t, proto.Equal(&want, &got))
-		require.Equal(t, outcome(new(Builder), OTLPJSON, body, Rules{MaxT: 1 << 50, noShortcuts: true}),
-			outcome(new(Builder), OTLPJSON, body, Rules{MaxT: 1 << 50}))
 	})
 }
