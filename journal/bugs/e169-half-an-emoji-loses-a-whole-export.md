@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Input that is not stored
-
-**This bug is open.**
-
-## Known issue
-
-Half an emoji in one attribute loses every sample of a JavaScript process, until it restarts. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,17 @@ A byte that is not UTF-8, a description with half a pair, and an `intValue` or `
 ## The same mistake elsewhere
 
 In protobuf, an attribute that is nested over 16 deep or has over 1 MiB also ends the request (`attributes.add`, by reading). Let the transcoder pass bad values on, and have the Builder drop only their series.
+
+## The fix
+
+The transcoder is now the only reader of OTLP's JSON, and only bad syntax fails it. A value that is out of range or of the wrong type costs the innermost exemplar, point, metric, scope or resource that it lies in, and the 400 names the metric and the field. Bytes that are not UTF-8 go on to the Builder, which drops their series.
+
+Half of a surrogate pair becomes U+FFFD, as it already did in Datadog's JSON, so that series is stored too. Refusing it would have kept it out for as long as its process lives.
+
+Keeping `protojson` for unusual bodies lost on paper: one unknown field or one `null` beside the bad value would have brought the bug back. It is now the fuzzer's oracle.
+
+In protobuf, an attribute that is too deep or too large now costs only the series that would have had it. The decoders of remote write and Datadog were read again. They fail as a whole only for a body that is not well formed, or for sketches in a retired format, which no request mixes with others.
+
+## The test
+
+`TestNoValueInJSONCostsAnotherMetricItsPoints` puts 16 odd values in the place of each value of an export. `TestAnAttributeThatCannotBeALabelCostsOnlyItsSeries` has protobuf. Both are in `internal/intake/decode`.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const (
@@ -84,4 +86,14 @@ func TestAStringThatIsNotUTF8CostsItsLineNothing(t *testing.T) {
 	}
 	require.Equal(t, []string{`{__name__="a_f", t="é"}`, `{__name__="b_f"}`, `{__name__="d_f"}`}, names)
 	require.Error(t, b.Invalid(), "a tag that is not UTF-8")
+}
+
+func TestAnIntegerIsStoredAsItWasSentOrRefused(t *testing.T) {
+	if knownbug.Open(t, "E534", "it is rounded in silence") {
+		return
+	}
+	const sent = 1<<53 + 1
+	var b Builder
+	require.NoError(t, b.Decode(lineProtocol(t, "ms"), fmt.Appendf(nil, "a f=%di 1000", sent), Rules{MaxT: 9000}))
+	require.True(t, b.Invalid() != nil || int64(b.Series[0].Points[0].V) == sent, "it is rounded in silence")
 }
