@@ -2,33 +2,18 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Crashes and hangs
-
-Cause: Resharding
-
-**This bug is open.**
-
-## Known issue
-
-The automatic resharding of a tenant on full nodes shuts out its running series. No test shows it yet.
-
 ## How it showed
 
-An outside test of f5a61808 found it, on the unchanged programs.
-
-- **Kind** crash or hang (an outage of the tenant's writes, and so of its alerts)
-- **Takes** plain use: a tenant of over 250,000 series fills its nodes to 75% of `--memory`, and the cluster has a further node.
-- **Promise** "A tenant within its limits can write within 10 seconds while its partitions have a majority" (docs/guarantees.md 5, G16). Its exception is too few cores, and millions of series. docs/sharing.md: "new series are refused before memory runs out".
-- **Shown** 4 of 5 runs, and in each that was resharded. Control, with three nodes: 0 of 2.
-
-A tenant grows to about 460,000 series on three of four nodes of 256 MiB. New hosts get 503 `memory`, and its 230 or so running hosts are served. At its next poll the balancer widens the tenant to 4 partitions, to relieve those nodes.
-
-Within a minute over 95% of those hosts get only 503 `memory: ... tenant shop is creating the most series`. In a long run that lasted **23 minutes**, and 31 for the last host.
+An outside test of f5a61808 found it. A tenant filled three of four nodes of 256 MiB with 460,000 series, and the balancer widened it to relieve them. Over 95% of its running hosts then got only 503 `memory`, in one run for 23 minutes.
 
 ## The cause
 
-Sure. `reshardings` (cluster/balancer/widening.go) acts at once if `isCramped`, which is when a node is at `budget.Tight`. That is the very level from which `Budget.judge` refuses the tenant new series. A resharding makes every moved series new, the new partitions have replicas on the same full nodes, and the old copies stay in memory. `forward.mayCreate` has no exception for moved series, as the limits have had since P4.
+The balancer acted at 75% of a node's memory, which is just where the node begins to refuse new series. A moved series is new to its partition, the new partitions were on the same full nodes, and the old copies stayed. The limits made an exception for moved series, but the memory did not.
 
-## The same mistake elsewhere
+## The fix
 
-Nothing checks the room for a timed or manual resharding either. Start one only where there is room, or free each old copy as the series moves. See E102.
+A resharding begins only where both copies fit, the nodes keep that room, and a series that has only moved is let in. [The design](../room-for-resharding.md) has the details.
+
+## The tests
+
+`TestReshardingsBeginExactlyWhereAllTheirCopiesFit` and `TestAWaitingReshardingHasItsPartitionsMovedToNodesWithRoom` in `internal/cluster/balancer`. `TestAReshardingRefusesNoRunningSeriesAndNoEstimateRejectsANewOne` in `internal/intake` fills the nodes at random, and `TestMovedSeriesWaitOnlyAtANodeThatWouldRunOutOfMemory` has the bound.

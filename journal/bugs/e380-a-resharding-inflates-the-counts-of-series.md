@@ -2,33 +2,22 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Resharding
-
-**This bug is open.**
-
-## Known issue
-
-After a resharding, the counts of a tenant's series are up to twice too high. No test shows it yet.
-
 ## How it showed
 
-An outside test of f5a61808 found it, on the unchanged programs.
-
-- **Kind** wrong answer
-- **Takes** plain use: a resharding, which also happens by itself.
-- **Promise** `tidemark budgets` shows "how full each is" in "active series", and `tidemark tenant show` names the largest metric, by which to set `max_series_per_metric` (docs/teams.md). docs/limits.md admits that the old partitions still count moved series, but only for the limits.
-- **Shown** 4 of 4 runs. Control, with no resharding: 0 of 2.
-
-A tenant has 1,000 series in ten metrics, and goes from one partition to four. `count()` and the usage still say 1,000. But `/api/v1/status/tsdb` says 1,716 to 1,771, and so does the budget of their one job. `tidemark tenant show` prints "has 1,000 series" above ten metrics of about 172 each. `tidemark metrics` has the same figures. Nothing warns of it. By the code it lasts until the old copies have been idle for 20 minutes.
-
-A team that sizes a budget or a cap in that time sets it far too high, or looks for a burst that never was.
+An outside test of f5a61808 found it. A tenant of 1,000 series went from one partition to four. `/api/v1/status/tsdb` and its budget then said 1,716 to 1,771, until the old copies were idle.
 
 ## The cause
 
-Likely; I read only the census. The counts by metric and by label add up all of `Layout.Partitions()`, where a moved series is active in two. The usage counts it once.
+The counts by metric and by label added up all partitions, and a moved series is active in two. Caps and budgets were doubled for 40 minutes to make up for it.
 
-## The same mistake elsewhere
+## The fix
 
-The census in intake/containment/census.go, whose limit is doubled to make up for it. Count a series only in its present home, in all of them.
+They count as the usage does: once by the layout before and once by the layout after, each series in the one partition that the layout gives it. The larger count stands (`tenant.Layout.Homes`). So budgets are no longer doubled, once the upgrade is finalized. A series that turns up in a partition within two minutes of being routed there is not listed as new.
+
+Counting only by the present layout, as the report proposed, would have dropped to a quarter until every series was written again. The larger count can be short while series both end and begin during the move, by the smaller of those numbers. That errs towards letting series in.
+
+It costs a second scan for each count in those 40 minutes. `max_series` is still counted without a scan, and so is still doubled.
+
+## The tests
+
+`TestAReshardingRefusesNoRunningSeriesAndNoEstimateRejectsANewOne` in `internal/intake` checks a budget's count in every round. `TestASeriesThatReshardingHasMovedIsUsedOnce` in `test/cluster` checks the tables.

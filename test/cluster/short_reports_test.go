@@ -37,6 +37,9 @@ func TestASeriesThatReshardingHasMovedIsUsedOnce(t *testing.T) {
 			require.True(t, shown.Usage.Complete)
 			require.Equal(t, want, shown.Usage.Series)
 		})
+		tables := m.call("GET", "/api/v1/status/tsdb", "").body
+		require.Contains(t, tables, fmt.Sprintf(`"numSeries":%d,`, want))
+		require.Contains(t, tables, `{"name":"load","value":600}`)
 	}
 	writeHosts(t, n, m.id, "load", 600, time.Now())
 	m.must("PUT", "/admin/tenants/a", `{"partitions": 4}`)
