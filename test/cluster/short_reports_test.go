@@ -38,7 +38,7 @@ func TestASeriesThatReshardingHasMovedIsUsedOnce(t *testing.T) {
 			require.Equal(t, want, shown.Usage.Series)
 		})
 		tables := m.call("GET", "/api/v1/status/tsdb", "").body
-		require.Contains(t, tables, fmt.Sprintf(`"numSeries":%d,`, want))
+		require.Contains(t, tables, fmt.Sprintf(`"numSeries":%d}`, want))
 		require.Contains(t, tables, `{"name":"load","value":600}`)
 	}
 	writeHosts(t, n, m.id, "load", 600, time.Now())
