@@ -39,6 +39,8 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 	// Load reads all of a small object.
 	Load(ctx context.Context, name string) ([]byte, Tag, error)
+	// Born says when an object was stored, which no program that copies objects can keep. It is "" if the store cannot tell.
+	Born(ctx context.Context, name string) (string, error)
 	// Swap stores a small object only in place of the one with a Tag, and otherwise fails with ErrChanged. After any
 	// error, even that one, it may have been stored all the same, or may be later. No content must be stored twice.
 	Swap(ctx context.Context, name string, data []byte, old Tag) error

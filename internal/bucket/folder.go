@@ -18,16 +18,20 @@ import (
 )
 
 // InFolder returns a bucket whose objects are the files of a folder.
-func InFolder(root vfs.FS) Bucket { return folder{root} }
+func InFolder(root vfs.FS) Bucket { return folder{root: root} }
 
-type folder struct{ root vfs.FS }
+type folder struct {
+	root vfs.FS
+	// path is that of root, if it is known to be the operating system's.
+	path string
+}
 
 func openFolder(path string) (Bucket, error) {
 	root := vfs.OS(path)
 	if err := root.MkdirAll("."); err != nil {
 		return nil, fmt.Errorf("making the bucket's folder: %w", err)
 	}
-	return InFolder(root), nil
+	return folder{root, path}, nil
 }
 
 // checkRoot fails if the folder has gone, as an unmounted one does. That is an outage: no object is missing, and the
@@ -96,6 +100,13 @@ func (f folder) Load(_ context.Context, name string) ([]byte, Tag, error) {
 		return nil, Absent, cmp.Or(f.checkRoot(), err)
 	}
 	return data, Tag(fmt.Sprintf("%x", sha256.Sum256(data))), nil
+}
+
+func (f folder) Born(_ context.Context, name string) (string, error) {
+	if f.path == "" {
+		return "", nil
+	}
+	return vfs.Birth(path.Join(f.path, name)), nil
 }
 
 // Swap takes no lock, which a paused node would keep. A writer makes its temporary file, removes all others', compares

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -86,6 +87,14 @@ func (b s3) Load(ctx context.Context, name string) ([]byte, Tag, error) {
 	defer body.Close()
 	data, err := io.ReadAll(io.LimitReader(body, maxRecordBytes))
 	return data, tag, err
+}
+
+func (b s3) Born(ctx context.Context, name string) (string, error) {
+	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if err != nil {
+		return "", b.explain(name, err)
+	}
+	return info.LastModified.UTC().Format(time.RFC3339), nil
 }
 
 func (b s3) Swap(ctx context.Context, name string, data []byte, old Tag) error {

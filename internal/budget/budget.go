@@ -82,6 +82,8 @@ type Pool struct {
 	shared   int64 // held by all tenants
 	backfill int64 // the part of shared that is backfill
 	reserved int64 // held by leases of a reserve
+	// isOverdrawn says that someone has the overdraft.
+	isOverdrawn bool
 	// live and backfills have what each tenant holds. A key that is only a string takes half the time of a Holder.
 	live, backfills map[string]int64
 }
@@ -121,6 +123,25 @@ func (p *Pool) Give(h Holder, n int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.give(h, n)
+}
+
+// Overdraw lets one user of the Pool at a time have more than any share, by n bytes at each call, while the node stays short
+// of critical. Unless the caller has the overdraft already, it gets it by succeeding, and must then call EndOverdraft.
+func (p *Pool) Overdraw(n int64, hasOverdraft bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if (p.isOverdrawn && !hasOverdraft) || (n > 0 && p.budget.Fullness()+float64(n)/float64(p.budget.limit) >= critical) {
+		return false
+	}
+	p.isOverdrawn = true
+	return true
+}
+
+// EndOverdraft leaves the overdraft to the next.
+func (p *Pool) EndOverdraft() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isOverdrawn = false
 }
 
 // like returns what the holders of h's kind have.

@@ -3,7 +3,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -78,13 +77,14 @@ func (in *Intake) decodeNextPart(ctx context.Context, j *job, r *request) error 
 // build fills the job's builder. A request that is too large for the node, or for what its series leave of it, is taken
 // in parts. That is the second choice, since the body must then stay in memory beside each part.
 func (in *Intake) build(plain []byte, j *job, r *request) error {
+	j.mayShrink = true
 	err := in.buildFirstPart(plain, j, r, 0)
-	// Storing a part takes twice its size.
-	partSize := (int(in.memory.Writes.MostNow()) - requestOverhead - len(plain)) / 3
-	if (errors.Is(err, errNodeTooSmall) || j.outgrown) && partSize > 0 {
-		return in.buildFirstPart(plain, j, r, partSize)
+	if j.mayShrink = false; err == nil || !j.outgrown {
+		return err
 	}
-	return err
+	// Storing a part takes twice its size. A body that leaves no room for one needs the pool's overdraft.
+	const leastPartSize = 256 << 10
+	return in.buildFirstPart(plain, j, r, max(leastPartSize, (int(in.memory.Writes.MostNow())-requestOverhead-len(plain))/3))
 }
 
 // buildFirstPart takes a partSize as in decode.Rules.

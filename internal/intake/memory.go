@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"fmt"
 	"math/bits"
 	"sync"
 	"time"
@@ -13,20 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
-
-// errNodeTooSmall is final. A sender that retried such a request would be stuck on it, and hold its tenant's alerts (T1183).
-var errNodeTooSmall = fmt.Errorf("%w", decode.ErrTooLarge)
-
-// isOversize reports whether a decoded request is too large to be taken whole even by an empty node. It can fill the node
-// by itself, and its retries would keep it full. So unlike any other, it is not asked to wait for memory.
-func (j *job) isOversize() bool {
-	return j.kept.rules.PartSize > 0 && 2*j.builder.UncutSize() > int(j.pool.Most())
-}
-
-func storedInPart(shortage error) error {
-	return fmt.Errorf("%w: it has more series than there is room for, and only some may be stored; "+
-		"send fewer, or raise --memory (%v)", errNodeTooSmall, shortage)
-}
 
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
 type bodyBuffer struct {
@@ -72,8 +57,12 @@ type reservation struct {
 	holder budget.Holder
 	// bytes is what it holds. base is memory in use that callers of grow do not count: the decompressed body.
 	bytes, base int
-	// outgrown says that it was refused what it could not have had even alone, since the node's memory is in other use.
+	// outgrown says that it was refused what it could not have had even alone.
 	outgrown bool
+	// mayShrink says that its request could do with less, by being taken in parts. It then gets no overdraft.
+	mayShrink bool
+	// overdrawn is the most that it has had beyond any share, if it has its pool's overdraft.
+	overdrawn int
 	// reserve is the method value of grow. It is kept so that each request need not allocate one.
 	reserve decode.Reserve
 }
@@ -87,10 +76,15 @@ func (a *reservation) open(pool *budget.Pool, r *request) {
 	a.holder = budget.Holder{Tenant: r.Tenant, Backfill: r.Backfill}
 	a.bytes = 0
 	a.base = 0
-	a.outgrown = false
+	a.outgrown, a.mayShrink, a.overdrawn = false, false, 0
 }
 
-func (a *reservation) close() { a.pool.Give(a.holder, int64(a.bytes)) }
+func (a *reservation) close() {
+	a.pool.Give(a.holder, int64(a.bytes))
+	if a.overdrawn > 0 {
+		a.pool.EndOverdraft()
+	}
+}
 
 func (a *reservation) grow(bytes int) error {
 	if a.base+bytes <= a.bytes {
@@ -102,7 +96,7 @@ func (a *reservation) grow(bytes int) error {
 func (a *reservation) resize(bytes int) error {
 	switch more := int64(bytes - a.bytes); {
 	case int64(bytes) > a.pool.Most():
-		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", errNodeTooSmall, a.pool.Most()>>20)
+		return a.overdraw(bytes)
 	case more <= 0:
 		a.pool.Give(a.holder, -more)
 	case !a.pool.Take(a.holder, more):
@@ -110,6 +104,18 @@ func (a *reservation) resize(bytes int) error {
 		return limits.Refuse(limits.Memory, 10*time.Second, "tenant %s has its share of the %d MiB that this node has for writes just now; send fewer or smaller requests", a.holder.Tenant, a.pool.Size()>>20)
 	}
 	a.bytes = bytes
+	return nil
+}
+
+// overdraw is for a request that needs more than any share of a small node. A larger node would take it, so it is never
+// refused for good.
+func (a *reservation) overdraw(bytes int) error {
+	if a.mayShrink || !a.pool.Overdraw(int64(bytes-max(a.bytes, a.overdrawn)), a.overdrawn > 0) {
+		a.outgrown = true
+		return limits.Refuse(limits.Memory, 10*time.Second,
+			"the request needs over %d MiB, which this node cannot spare just now; send smaller batches, or raise --memory", bytes>>20)
+	}
+	a.overdrawn = max(a.overdrawn, bytes)
 	return nil
 }
 

@@ -72,19 +72,12 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 		if !j.builder.HasMoreParts() {
 			break
 		}
-		j.outgrown = false
 		if err := in.decodeNextPart(ctx, j, r); err != nil {
-			if j.outgrown && j.isOversize() {
-				return all, storedInPart(err)
-			}
 			return Written{}, err
 		}
 	}
 	if noMemory != nil {
-		if !j.isOversize() {
-			return Written{}, noMemory
-		}
-		return all, storedInPart(noMemory)
+		return Written{}, noMemory
 	}
 	if limited != nil {
 		r.noteLeftOut(j.overLimit)

@@ -72,6 +72,9 @@ func (n *Node) Log() string { return n.Data + ".log" }
 // StateDir returns the folder in which the cluster's nodes keep what is to outlive their disks, unless Config.UserState is set.
 func (n *Node) StateDir() string { return filepath.Join(n.cluster.cfg.Dir, "state") }
 
+// RuntimeDir stands for the memory of the nodes' machine, which a reboot empties.
+func (n *Node) RuntimeDir() string { return filepath.Join(n.cluster.cfg.Dir, "run") }
+
 // Exited returns a channel that is closed when the process of the latest start has ended.
 func (n *Node) Exited() <-chan struct{} {
 	n.mu.Lock()
@@ -153,7 +156,7 @@ func (n *Node) environment() []string {
 	if n.cluster.cfg.UserState {
 		return slices.Concat(os.Environ(), n.cluster.cfg.Env)
 	}
-	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.StateDir()}, n.cluster.cfg.Env)
+	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.StateDir(), "XDG_RUNTIME_DIR=" + n.RuntimeDir()}, n.cluster.cfg.Env)
 }
 
 // tend sees a process from its start to its end.

@@ -130,6 +130,8 @@ type cluster struct {
 	outdated []rpc.NodeID
 	// decorate, if set, gives the machine that a node uses in place of a list, from its next start.
 	decorate func(rpc.NodeID, multiraft.Group, *list) multiraft.StateMachine
+	// evidence, if set, gives each node's Config.Evidence.
+	evidence func(rpc.NodeID, uint64) multiraft.Evidence
 	// gone is the ID of a node that will never come back.
 	gone atomic.Uint64
 }
@@ -231,7 +233,13 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	outdated, decorate := slices.Contains(c.outdated, id), c.decorate
 	var err error
 	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
-		Gone:     func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
+		Gone: func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
+		Evidence: func(syncSeq uint64) multiraft.Evidence {
+			if c.evidence == nil {
+				return multiraft.Newest
+			}
+			return c.evidence(id, syncSeq)
+		},
 		MakeRoom: func(multiraft.Group) { _ = memory.Remove(ballast) },
 		Reclaimable: func() []multiraft.Group {
 			if _, err := vfs.Size(memory, ballast); err != nil {

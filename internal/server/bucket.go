@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,10 +82,17 @@ func (l leadership) noteGivenUp(ctx context.Context, p model.Partition, b shard.
 	return l.catalog.NoteGivenUp(ctx, tenant.Loss{At: now.UnixMilli(), From: b.MinT, To: max(b.MaxT, 1)}, b.Tenants)
 }
 
-func (l leadership) MayWriteHead(_ context.Context, write blockstore.HeadWrite) error {
+func (l leadership) MayWriteHead(ctx context.Context, write blockstore.HeadWrite) error {
 	if recorded := l.catalog.Bucket(); recorded != "" && !bucket.SameAddress(recorded, l.cfg.Bucket) {
 		return fmt.Errorf("the cluster's bucket is %s, and this node's is %s; correct its --bucket, or if the cluster "+
 			"has moved, say so with PUT /admin/bucket", recorded, l.cfg.Bucket)
+	}
+	if identity := l.catalog.BucketIdentity(); identity != "" {
+		if err := l.blocks.CheckIdentity(ctx, identity); errors.Is(err, blockstore.ErrOtherBucket) {
+			return fmt.Errorf("%w; put the original back, or if the cluster is to go on with this one, say so with PUT /admin/bucket", err)
+		} else if err != nil {
+			return err
+		}
 	}
 	return l.claim.MayWriteHead(write)
 }
@@ -97,13 +106,25 @@ func (l leadership) unlessCopy(confirmRetention func(context.Context) bool) func
 	}
 }
 
-// recordBucket gives the catalog its first address of a bucket, once this node's works and another node uses it too.
+// recordBucket gives the catalog the address and the identity of a bucket while it lacks them, once this node's works and
+// another node uses it too.
 func (l leadership) recordBucket(ctx context.Context, blocks *blockstore.Store) error {
-	for l.catalog.Bucket() == "" && clock.Sleep(ctx, time.Second) {
-		writesHeads := l.claim.MayWriteHead(blockstore.Continuing) == nil
-		if writesHeads && blocks.ConfirmShared(ctx, 0) == nil {
+	for clock.Poll(ctx, time.Second) {
+		recorded := l.catalog.Bucket()
+		lacksIdentity := l.catalog.BucketIdentity() == "" && !l.clusterVersion().WritesV11()
+		if recorded != "" && !(lacksIdentity && bucket.SameAddress(recorded, l.cfg.Bucket)) {
+			continue
+		}
+		if l.claim.MayWriteHead(blockstore.Continuing) != nil || blocks.ConfirmShared(ctx, 0) != nil {
+			continue
+		}
+		change := catalog.SetBucket{URL: cmp.Or(recorded, l.cfg.Bucket), IfUnset: true}
+		if lacksIdentity {
+			change.Identity, _ = blocks.Identity(ctx)
+		}
+		if recorded == "" || change.Identity != "" {
 			// The next turn tries again.
-			_ = l.catalog.Apply(ctx, catalog.Change{SetBucket: &catalog.SetBucket{URL: l.cfg.Bucket, IfUnset: true}})
+			_ = l.catalog.Apply(ctx, catalog.Change{SetBucket: &change})
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
@@ -24,8 +25,10 @@ func (n *node) gone(id rpc.NodeID) bool {
 	m, _ := n.catalog.Member(id)
 	_, superseded := n.superseded.Load(id)
 	replaced := superseded || m.State == catalog.Replaced
-	return m.State == catalog.Removed || slices.Contains(n.lost, id) || (replaced && !n.copied)
+	return m.State == catalog.Removed || slices.Contains(n.lost, id) || (replaced && !n.mayBeOld())
 }
+
+func (n *node) mayBeOld() bool { return n.copied || n.evidence.says(multiraft.Suspect) }
 
 // followDiskCheck says what the node waits for, until the peers have confirmed that this disk is not an old one.
 // Afterwards it marks a copied folder as the original, and keeps the evidence for the next start.
@@ -44,7 +47,7 @@ func (n *node) followDiskCheck(ctx context.Context) error {
 		if len(check.Awaited) > 0 && time.Since(warned) > remindEvery {
 			warned = time.Now()
 			n.cfg.Logger.Warn("this disk may be an old one, and only nodes that are silent can tell, so its replicas wait; "+
-				"start those nodes, or see TidemarkDiskUnconfirmed in the runbook", "silent", check.Awaited, "copied", n.copied)
+				"start those nodes, or see TidemarkDiskUnconfirmed in the runbook", "silent", check.Awaited, "copied", n.mayBeOld())
 		}
 		n.findSuperseded(ctx, check.Awaited)
 	}
@@ -71,6 +74,8 @@ func (n *node) refuseRollback() error {
 	for g, p := range n.catalog.Placements() {
 		if g != catalog.Group && slices.Contains(p.Holders(), n.self.ID) {
 			state, _ := datadir.StateOf(n.cfg.Data, n.self.Peer) // It has just been read.
+			// From here on only that file stands in the way, so that deleting it is the operator's word for this disk.
+			n.remember(n.host.SyncSeq())
 			return fmt.Errorf("%s is older than when this node last ran, and no other node has its data; put back the newer disk, or restore a backup; "+
 				"if all nodes' disks were put back on purpose, delete %s", n.cfg.Data, state.ProgressFile())
 		}

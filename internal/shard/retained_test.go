@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -37,18 +36,6 @@ func TestWhatAMajoritySealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
 	original.Set(buckettest.Fault{})
 	state, _ := snapshotNow(t, r[0].Shard)
 	_, err := query(t, r[2].reopen(r[0].disk.Crash(nil), state).store, everything("a"))
-	require.NoError(t, err, "the read from the original")
-}
-
-func TestWhatEveryReplicaSealedIntoACopyOfTheBucketOutlastsTheCopy(t *testing.T) {
-	if knownbug.Open(t, "V300", "the read from the original") {
-		return
-	}
-	mounted := &buckettest.Faulty{Bucket: emptyBucket()}
-	r := replicasOn(t, mounted, mounted, mounted)
-	sealValue(t, r, longAgo, 1)
-	mounted.Replace(emptyBucket())
-	_, err := query(t, r[0].store, everything("a"))
 	require.NoError(t, err, "the read from the original")
 }
 

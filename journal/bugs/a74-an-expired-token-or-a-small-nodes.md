@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
-Harm: Lost data
-
-Cause: Input that is not stored
-
-## Known issue
-
-A request that a small node cannot take even in parts gets 413, so most senders drop its samples. Nothing is acknowledged, and the answer names `--memory`.
-
 ## How it showed
 
 A node with 128 MiB answered 413 to a valid remote write of 150,000 points. Prometheus drops such a request, though a larger node would have stored it.
@@ -53,8 +43,13 @@ An expired token's live writes get 503 again, for a tenth of the token's life an
 
 The 413 stays. It is a clear refusal that names `--memory`, nothing is acknowledged, and the 503 in its place was worse (T1183). `TestARequestThatWouldFillASmallNodeIsRefused` asserts it.
 
-## Whether it has a fix
+## The fix that ended it
 
-Second reader, 2027-01-10. **The verdict stands,** for the 413. Take two histories with the same request at the same node. In one, the operator raises `--memory` within minutes, and a 503 would have saved the points. In the other nobody does, and a 503 stops the sender's queue and holds its tenant's alerts for good.
+A second reader had found the 413 to have no fix, since a 503 stops a sender for good if nobody raises `--memory`. An outside review of f5a61808 did not agree: a shortage may cost time, but no sample, and a body has at most 32 MiB, so some node takes it.
 
-A grace as for tokens would only put the 413 off, for each such request in turn, with current points behind it. The refusal is clear and acknowledges nothing. The marked test is back, since senders do drop those points.
+A shortage of memory is now always 503. So that the retry can succeed, each pool has one overdraft. A request whose body exceeds any share may have it while the node stays under 90%, and is stored in parts.
+Spooling the body to disk would also have needed decoders that stream. Refusing to start under 512 MiB would have stopped nodes that work.
+
+What it costs is [T1183's](t1183-a-request-that-never-fits-held-alerts.md): a sender whose new series never fit is stuck, and its tenant's alerts wait, until the sender or the memory is changed. That has always been so for the same series in requests of ordinary size.
+
+`TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored` lost its mark. [Two tests changed](../changed-tests/old-disks-and-small-nodes.md).

@@ -12,7 +12,7 @@ Cause: Old disks and copied buckets
 
 ## Known issue
 
-A machine that is rolled back together with its progress file loses acknowledged writes if the third node is down. Answers are "complete".
+In a cluster without a bucket, a machine that is rolled back with its progress file to the seconds in which a second node left loses acknowledged writes if the third is down. Answers are "complete".
 
 ## As it was closed
 
@@ -95,3 +95,10 @@ Each pod of the chart now has a claim `state`, which `XDG_STATE_HOME` names, so 
 Second reader, 2027-01-10. **The verdict stands,** for a whole machine. I looked for evidence outside the two disks. The clocks show the same gap in both histories. Senders keep no record of what was acknowledged. A bucket helps only once something later is sealed, and then [opens a recovery](../open-recoveries.md).
 
 A mark on every answer after a restart beside a silent node would be true in both. But one dead node and one restart are within the promise, which then demands complete answers within ten seconds. The second history has two faulty replicas of three.
+
+## A witness in the bucket
+
+An outside review of f5a61808 found that the verdict holds only without a bucket. A node that goes on without a peer now [notes its progress there](../witnesses-of-a-disk.md), and reads the note after a reboot.
+`TestAMachineSavedAsANodeLeftLosesNothingBesideABucket` and `TestPowerCutsBesideADeadNodeAndABucketNeedNoOperator` in `test/cluster` have the two histories on real nodes. `TestANoteElsewhereKeepsAVolumeFromForkingTheLogWheneverItWasSaved` in `internal/multiraft` varies the moment of the snapshot.
+
+What is left is a cluster without a bucket, and one that stops again within about two seconds of going on, before the note is written.

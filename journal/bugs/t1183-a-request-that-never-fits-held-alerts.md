@@ -26,8 +26,6 @@ Parts are now cut for the pool as it is, and any request that outgrows that is t
 
 The series that did fit stay, and keep the node tight until they are idle, where 0.3.0 stored none. A request of ordinary size at a full node gets 503, as promised and as before.
 
-## The tests
+## Since then
 
-`TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory` in `test/cluster` has 150,000 and 300,000 metrics.
-
-`TestARequestThatWouldFillASmallNodeIsRefused` in `test/cluster` demands 413 at the first try, without `Retry-After`.
+The 413 lost samples, and is gone: see [A74](a74-an-expired-token-or-a-small-nodes.md#the-fix-that-ended-it). A large body is now stored. Series that do not fit get 503, as in any other request, which `TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory` in `test/cluster` checks.

@@ -18,6 +18,6 @@ A request that is too large to be taken whole gets 413 as soon as the node runs 
 
 One that cannot even be read, since other series have filled the node, gets 503 like any other.
 
-## The tests
+## Since then
 
-`TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory` in `test/cluster`.
+The 413 lost samples, and is gone: see [A74](a74-an-expired-token-or-a-small-nodes.md#the-fix-that-ended-it). A large body is now stored. Series that do not fit get 503, as in any other request, which `TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory` in `test/cluster` checks.

@@ -194,6 +194,7 @@ func TestARecoveryFromOneSideOfAForkKeepsThatSidesUnsealedPoints(t *testing.T) {
 	for _, each := range rollBack {
 		each()
 	}
+	loseWitnesses(t, root)
 	runWith(t, "2s", c.Nodes[:2]...)
 	sealLater(t, c.Nodes[0], root)
 	c.Kill()

@@ -63,13 +63,3 @@ func TestASenderWithAnExpiredTokenIsToldToKeepItsPoints(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, a.status, "senders drop what gets this status")
 	require.Contains(t, a.body, "the token expired at")
 }
-
-// A larger node would store it.
-func TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "A74", "all that this node's --memory allows one request") {
-		return
-	}
-	a := postUntilFinal(t, start(t, 1, "--memory=128MiB").Nodes[0].URL+"/api/v2/write", tooLargeForASmallNode())
-	require.Equal(t, http.StatusNoContent, a.status, a.body)
-}

@@ -21,27 +21,6 @@ import (
 
 // These tests have a node go on from less than its cluster once knew.
 
-// requireWholeOrMarked asks for some time. The node may refuse, or mark its answers.
-func requireWholeOrMarked(t *testing.T, f *feed, n *localcluster.Node) {
-	for range 300 {
-		points, complete, _ := countOnce(n, f.tenant, "cpu.load[1h]")
-		require.False(t, complete && points < len(f.acked)*feedSeries, "a complete answer is short")
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer(t *testing.T) {
-	t.Parallel()
-	if knownbug.OpenByChance(t, "L60", "a complete answer is short") {
-		return
-	}
-	n := startOnlyReplica(t, true)
-	n.outdate(t, snapshotMachine)
-	n.cluster.Kill()
-	require.NoError(t, n.Start())
-	requireWholeOrMarked(t, n.feed, n.Node)
-}
-
 func TestAnOldDiskOnANewMachineGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -142,18 +143,53 @@ func TestAnOnlyReplicaThatSharesNoLogIsFoundOldByTheOthers(t *testing.T) {
 	n.awaitRefusal(t)
 }
 
-// This is a limit. The node has the same disks as after a restart at the moment of the snapshot, when it must serve.
-func TestAnOnlyReplicaWhoseMachineWasRolledBackServesOnlyUntilAnotherNodeReturns(t *testing.T) {
-	t.Parallel()
-	n := startOnlyReplica(t, true)
-	n.outdate(t, snapshotMachine)
-	n.cluster.Kill()
-	require.NoError(t, n.Start())
-	askUntilComplete(t, &feed{tenant: n.feed.tenant, acked: n.feed.acked[:1]}, n.Node)
+func reboot(t *testing.T, n *localcluster.Node) { require.NoError(t, os.RemoveAll(n.RuntimeDir())) }
 
-	for _, other := range without(n.cluster.Nodes, n.Node) {
-		require.NoError(t, other.Start())
+// The node has the same disks as after a power cut at the moment of the snapshot, so only another node can tell.
+func TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ ofCatalog, reboots bool }{{true, true}, {false, true}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			n := startOnlyReplica(t, c.ofCatalog)
+			n.outdate(t, snapshotMachine)
+			n.cluster.Kill()
+			if c.reboots {
+				reboot(t, n.Node)
+			}
+			// The wait must leave nothing behind that the next start takes for proof.
+			for range 2 {
+				n.Kill()
+				require.NoError(t, os.Truncate(n.Log(), 0))
+				require.NoError(t, n.Start())
+				n.askUntil(t, n.waits)
+			}
+			require.Equal(t, http.StatusServiceUnavailable, n.feed.send(n.URL, time.Now().UnixMilli()).status)
+			for _, other := range without(n.cluster.Nodes, n.Node) {
+				require.NoError(t, other.Start())
+			}
+			n.awaitRefusal(t)
+		})
 	}
-	awaitLog(t, n.Node, "restore a backup")
-	n.awaitRefusal(t)
+}
+
+func TestAnOnlyReplicaNeedsOneOtherNodeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, ofCatalog := range []bool{true, false} {
+		t.Run(fmt.Sprint("it holds the catalog: ", ofCatalog), func(t *testing.T) {
+			t.Parallel()
+			n := startOnlyReplica(t, ofCatalog)
+			others := without(n.cluster.Nodes, n.Node)
+			witness := others[slices.IndexFunc(others, func(other *localcluster.Node) bool { return holdsCatalog(t, other) })]
+			// The catalog will have no majority, so the node's own copy must know the tenant.
+			eventually(t, func(ct *assert.CollectT) { require.Contains(ct, savedCatalog(t, n.Node).Tenants, n.feed.tenant) })
+			n.cluster.Kill()
+			reboot(t, n.Node)
+			require.NoError(t, n.Start())
+			require.NoError(t, witness.Start())
+			askUntilComplete(t, n.feed, n.Node)
+			n.feed.write(t, n.URL)
+			n.feed.check(t, n.Node)
+		})
+	}
 }

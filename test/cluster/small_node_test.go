@@ -39,8 +39,8 @@ func pointOfEachMetric(metrics int) []prompb.TimeSeries {
 	return series
 }
 
-// T1183 and T1425: the retries kept the node full, and each held the tenant's alerts anew.
-func TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory(t *testing.T) {
+// A sender drops what gets 413, although a larger node would store it.
+func TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		series  int
@@ -56,16 +56,18 @@ func TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory(t *testing.
 				}
 				send = func() answer { return call("POST", n.URL+"/api/v2/write", string(lines)) }
 			}
-			a := send()
-			for end := time.Now().Add(waitLimit); a.status != http.StatusRequestEntityTooLarge; a = send() {
-				// A starved machine may time the write out before memory is short.
+			writeHosts(t, n, "default", "running", 10, time.Now())
+			for waits, end := 0, time.Now().Add(waitLimit); waits < 3; time.Sleep(100 * time.Millisecond) {
+				a := send()
 				require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
-				require.NotContains(t, a.body, "memory:")
-				require.True(t, time.Now().Before(end), "no try got 413: %s", a.body)
-				time.Sleep(100 * time.Millisecond)
+				require.True(t, time.Now().Before(end), "memory was never short: %s", a.body)
+				// A starved machine may time the write out before memory is short.
+				if strings.Contains(a.body, "memory:") {
+					require.NotEmpty(t, a.header.Get("Retry-After"))
+					waits++
+				}
 			}
-			require.Contains(t, a.body, "--memory")
-			require.Empty(t, a.header.Get("Retry-After"))
+			writeHosts(t, n, "default", "running", 10, time.Now())
 		})
 	}
 }
@@ -76,14 +78,10 @@ func tooLargeForASmallNode() string {
 	return strings.Repeat(line, 20<<20/len(line))
 }
 
-// A sender that was asked to retry it would be stuck, and hold its tenant's alerts without end (T1183).
-func TestARequestThatWouldFillASmallNodeIsRefused(t *testing.T) {
+func TestAValidRequestThatIsLargerThanASmallNodesAllowanceIsStored(t *testing.T) {
 	t.Parallel()
 	n := start(t, 1, "--memory=128MiB").Nodes[0]
-	writeHosts(t, n, "default", "small", 1, time.Now())
-	a := call("POST", n.URL+"/api/v2/write", tooLargeForASmallNode())
-	require.Equal(t, http.StatusRequestEntityTooLarge, a.status, a.body)
-	require.Contains(t, a.body, "--memory")
-	require.Empty(t, a.header.Get("Retry-After"))
-	require.Zero(t, pointsIn(t, n, "default", "large_value[1h]"))
+	a := postUntilFinal(t, n.URL+"/api/v2/write", tooLargeForASmallNode())
+	require.Equal(t, http.StatusNoContent, a.status, a.body)
+	require.Equal(t, 1, pointsIn(t, n, "default", "large_value[1h]"))
 }

@@ -120,6 +120,14 @@ func (f *Faulty) Load(ctx context.Context, name string) ([]byte, bucket.Tag, err
 	return data, tag, err
 }
 
+// Born implements bucket.Bucket.
+func (f *Faulty) Born(ctx context.Context, name string) (string, error) {
+	if _, err := f.begin(ctx); err != nil {
+		return "", err
+	}
+	return f.current().Born(ctx, name)
+}
+
 // Swap implements bucket.Bucket.
 func (f *Faulty) Swap(ctx context.Context, name string, data []byte, old bucket.Tag) error {
 	fault, err := f.begin(ctx)

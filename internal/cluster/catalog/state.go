@@ -49,6 +49,8 @@ type Snapshot struct {
 	Fence uint64 `json:"fence,omitempty"`
 	// Bucket is the address of the cluster's bucket.
 	Bucket string `json:"bucket,omitempty"`
+	// BucketIdentity is as in SetBucket.
+	BucketIdentity string `json:"bucket_identity,omitempty"`
 	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
 	SaveMarks []uint64 `json:"save_marks,omitempty"`
 	// LoneWrites has a note for each of the latest runs in which the cluster's only member took writes, the oldest first,

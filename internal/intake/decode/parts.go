@@ -22,8 +22,8 @@ var errUnwanted = errors.New("the rest of the request is not wanted")
 
 // parts is the state of a request that exceeds Rules.PartBytes or Rules.PartSize.
 type parts struct {
-	// count, size, labelBytes and cost add up the parts that the first reading has let go of.
-	count, size, labelBytes, cost int
+	// count, labelBytes and cost add up the parts that the first reading has let go of.
+	count, labelBytes, cost int
 	// whole is what the first reading found.
 	whole findings
 	// left counts the parts that the second reading has yet to give.
@@ -60,7 +60,6 @@ func (b *Builder) endPart() {
 	case b.err != nil:
 	case p.yield == nil:
 		p.count, p.labelBytes, p.cost = p.count+1, p.labelBytes+b.LabelBytes(), p.cost+b.partCost()
-		p.size += b.seriesSize()
 		if p.labelBytes > maxRequestLabelBytes {
 			b.err = fmt.Errorf("%w: its series have over %d MiB of labels; send fewer at a time",
 				ErrTooLarge, maxRequestLabelBytes>>20)
@@ -97,14 +96,6 @@ func (b *Builder) readAgain(decode Decoder, body []byte) error {
 
 // HasMoreParts reports whether the request has series that b has yet to hold.
 func (b *Builder) HasMoreParts() bool { return b.parts != nil && b.parts.left > 0 }
-
-// UncutSize is about what Size would be without Rules.PartSize. Labels count only up to Rules.PartBytes.
-func (b *Builder) UncutSize() int {
-	if b.parts == nil {
-		return b.Size()
-	}
-	return b.parts.size - max(0, b.parts.labelBytes-b.rules.PartBytes)
-}
 
 // NextPart replaces b's series and exemplars, and their counts, by the next ones. All else that b says stays true of
 // the whole request.

@@ -1,4 +1,4 @@
-package datadir
+package vfs
 
 import (
 	"fmt"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// birth returns when a file was made, or "" if its file system does not say.
-func birth(path string) string {
+// Birth returns when a file was made, or "" if its file system does not say.
+func Birth(path string) string {
 	var s unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &s) != nil || s.Mask&unix.STATX_BTIME == 0 {
 		return ""
