@@ -8,13 +8,17 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-// Only a source of several machines is awaited when it falls silent. These are the series of the site that the stories
-// real-uplink and real-upgrade cut off, where they show the false and the lost pages.
+// These are the series of the site that the stories real-uplink and real-upgrade cut off.
+const kubelet = "load pod=c0 instance=kubelet-c job=pods; load pod=c1 instance=kubelet-c job=pods; up instance=kubelet-c job=pods"
+
 func TestASiteWhosePodsShareOneInstanceIsAwaited(t *testing.T) {
+	assert.True(t, seemsSeveralAs("c", kubelet), "the site is taken for one host")
+}
+
+func TestAnUnnamedSiteWhosePodsShareOneInstanceIsAwaited(t *testing.T) {
 	const symptom = "the site is taken for one host"
 	if knownbug.Open(t, "U701", symptom) {
 		return
 	}
-	const target = " instance=kubelet-c job=pods"
-	assert.True(t, seemsSeveral("load pod=c0"+target+"; load pod=c1"+target+"; load pod=c2"+target+"; up"+target), symptom)
+	assert.True(t, seemsSeveral(kubelet), symptom)
 }

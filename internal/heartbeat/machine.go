@@ -10,8 +10,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// This file says which machine a request is about. The silence of a source of one machine is that machine's own page,
-// and a source of several is awaited. So a mistake pages falsely, or two hours late.
+// This file says which machine a request is about, if its source has not named itself. The silence of a source of one
+// machine is that machine's own page, and a source of several is awaited. So a mistake pages falsely, or two hours late.
 //
 // A target is no machine: one machine has several exporters and pods, and each of many may call its exporter
 // localhost:9100. Where the labels and machine_facts.go leave a doubt, the answer is "several", since that wait comes with a notice.

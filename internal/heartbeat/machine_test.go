@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,17 +22,19 @@ func parseRequest(text string) (batch []model.Series) {
 	return batch
 }
 
-// seemsSeveral reports what an intake tells partitions of a source, given its requests with bars between them.
-func seemsSeveral(requests string) bool {
-	s := NewSender(SenderConfig{Partitions: 1, Clock: clock.System()})
+// seemsSeveral reports what an intake tells partitions of a source without a name, given its requests with bars between them.
+func seemsSeveral(requests string) bool { return seemsSeveralAs("", requests) }
+
+func seemsSeveralAs(name, requests string) bool {
+	s := NewSender(SenderConfig{Name: "node", Partitions: 1, Clock: clock.System()})
 	team := tenant.New("a", tenant.Defaults(), 0, 1)
 	for text := range strings.SplitSeq(requests+"|"+requests, "|") {
 		r, now := s.Begin(team, "sender"), s.Now().UnixMilli()
-		r.From(Addressing{Name: "eu"})
+		r.From(Addressing{Name: name})
 		r.Covers(parseRequest(text), now, now)
 		r.Accepted()
 	}
-	return s.tracker.heard["a"][0].Target == watermark.SeveralHosts
+	return slices.ContainsFunc(s.tracker.heard["a"], func(r *pendingReport) bool { return r.Target == watermark.SeveralHosts })
 }
 
 func TestASourceOfOneMachineIsKnownAsSuch(t *testing.T) {
@@ -49,6 +52,7 @@ func TestASourceOfOneMachineIsKnownAsSuch(t *testing.T) {
 		"that has no name":             "up instance=localhost:9100 env=prod; cpu instance=localhost:9100 env=prod core=0",
 	} {
 		assert.False(t, seemsSeveral(requests), name)
+		assert.True(t, seemsSeveralAs("eu", requests), "%s, under a name of its own", name)
 	}
 }
 

@@ -65,9 +65,12 @@ func (s *Sender) addressOf(a Addressing) string {
 
 // senderOf returns the source and the machine of a request that has been read.
 func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
+	if f.entrance == "" && f.source != "" {
+		return f.source, s.machineOfNamed(f, batch)
+	}
 	r := s.sites.beginReading(batch)
 	defer s.sites.endReading(r)
-	if source = f.source; f.entrance != "" {
+	if f.entrance != "" {
 		var left []string
 		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, r, s.mono())
 		for _, name := range left {
@@ -78,26 +81,18 @@ func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.I
 	if machine = s.lookalikes.machineOf(r, id, seed); s.lookalikes.comesFromElsewhere(batch, target, f.address, seed) {
 		machine = watermark.SeveralHosts
 	}
-	// A source without a name may be a node that its senders have merely left.
-	if f.entrance != "" || f.source == "" || !namesNoTarget(batch) {
-		return source, machine
-	}
-	several := machine == watermark.SeveralHosts || slices.ContainsFunc(batch, isNoDelta) // A gauge may be its own.
-	switch {
-	case !s.lookalikes.stillAdds(seed, batch, s.mono()):
-	case several && slices.ContainsFunc(batch, namesAMachine):
-	case !s.lookalikes.hasShared(f.terms.Tenant, seed, batch):
-	case several:
-		machine = watermark.SeveralShares
-	default:
-		machine = watermark.OnlyShares
-	}
 	return source, machine
 }
 
-func namesAMachine(s model.Series) bool {
-	names := machineNamesOf(s.Labels)
-	return names.hasLabel()
+// machineOfNamed is for a source with an X-Tidemark-Source. That is always awaited when it falls silent, since labels
+// cannot tell one host from a site whose pods share a name. Sums without a target may be shared with other sources,
+// whose requests this node may never see.
+func (s *Sender) machineOfNamed(f *activeRequest, batch []model.Series) uint32 {
+	seed := xxh3.HashStringSeed(f.source, xxh3.HashString(f.terms.Tenant))
+	if namesNoTarget(batch) && s.lookalikes.stillAdds(seed, batch, s.mono()) {
+		return watermark.SeveralShares
+	}
+	return watermark.SeveralHosts
 }
 
 // reportLeft tells the partitions of a request's tenant that a site is no more.
@@ -105,20 +100,6 @@ func (s *Sender) reportLeft(f *activeRequest, site string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tracker.heard.add(watermark.Source{Terms: f.terms, Name: site}, f.partitions, watermark.Heard{At: s.now(), Target: watermark.HasLeft})
-}
-
-// hasShared notes who has sent some deltas, and reports whether that source has ever sent one after another source did.
-func (l *lookalikes) hasShared(tenant string, source uint64, batch []model.Series) bool {
-	seed, shares := xxh3.HashString(tenant), xxh3.HashStringSeed("shares", source)
-	for i := range batch {
-		if isNoDelta(batch[i]) {
-			continue
-		}
-		if last := l.replace(xxh3.HashSeed(batch[i].Labels, seed), uint32(source)); last != 0 && last != uint32(source) {
-			l.mark(shares)
-		}
-	}
-	return l.isMarked(shares)
 }
 
 // stillAdds reports whether a source has a delta in this request, or had one in a recent one.

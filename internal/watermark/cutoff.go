@@ -182,8 +182,12 @@ func (s *State) isCutOff(lost *cutoff) bool {
 	if lost.unsteered {
 		return len(away) == 1 && !away[0].Ended
 	}
-	// The machine of a process that has ended has answered, so its zone is within reach.
-	return len(away) > 1 || (len(away) == 1 && (lost.untilLast || (!away[0].Ended && s.isZoneLost(away[0].Zone))))
+	if lost.untilLast || (len(away) > 1 && s.version < versionExitedZones) {
+		return len(away) > 0
+	}
+	// The machine of a process that has ended has answered, so it is within reach, and so are the hosts beside it.
+	mayBeRunning := slices.ContainsFunc(away, func(in *Intake) bool { return !in.Ended })
+	return mayBeRunning && (len(away) > 1 || s.isZoneLost(away[0].Zone))
 }
 
 func (s *State) isZoneLost(zone string) bool {

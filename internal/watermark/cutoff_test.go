@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -58,6 +59,45 @@ func TestAZoneThatIsDeclaredDeadTakesOnlyTheSourcesThatFellSilentWithIt(t *testi
 				}
 			}
 			require.ElementsMatch(t, c.awaited, awaited)
+		})
+	}
+}
+
+func TestNodesThatHaveAllExitedAreNoCut(t *testing.T) {
+	for name, c := range map[string]struct {
+		version release.Version
+		lost    []int
+		// The first so many of them are found to have exited, so long after they fell silent.
+		exited int
+		after  int64
+		isCut  bool
+	}{
+		"a zone":                    {versionExitedZones, []int{0, 1}, 2, 0, false},
+		"a zone, which shows later": {versionExitedZones, []int{0, 1}, 2, 2 * minute, false},
+		"nodes of two zones":        {versionExitedZones, []int{0, 2}, 2, 0, false},
+		"one may be running":        {versionExitedZones, []int{0, 1}, 1, 0, true},
+		"all may be running":        {versionExitedZones, []int{0, 1}, 0, 0, true},
+		"before the finalizing":     {release.V11, []int{0, 1}, 2, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a := newRig(t), usual("a")
+			hosts := r.add(a, "lb", 20)
+			r.pass(second)
+			r.state.version = c.version
+			r.pass(3 * minute)
+			died := r.now
+			stop(hosts[:3], true)
+			for _, i := range c.lost {
+				r.lose(i)
+			}
+			r.pass(c.after)
+			for _, i := range c.lost[:c.exited] {
+				r.next.Gone = append(r.next.Gone, r.beats[i].Intake)
+			}
+			r.pass(a.Horizon - second)
+			require.Less(t, r.state.MarkFor(a), died, "the hosts may still be backing off")
+			r.pass(minute)
+			require.Equal(t, c.isCut, r.delay(a) > 0)
 		})
 	}
 }

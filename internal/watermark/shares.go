@@ -3,14 +3,12 @@ package watermark
 import "slices"
 
 // A source that only adds to sums without a target shows no hosts, and no series keeps to it. But while other sources
-// go on adding, its silence makes those sums short. So if an intake has seen it share one, it is awaited for as long
-// as the tenant has any that are shared.
+// go on adding, its silence makes those sums short. So it is awaited for as long as the tenant has any that are shared.
 
-// OnlyShares is the Heard.Target of such a source. No machine has so high a number.
+// OnlyShares is what earlier releases report as the Heard.Target of such a source, if it has one sum. No machine has so high a number.
 const OnlyShares = 1 << 17
 
-// SeveralShares is that of one with several sums, or also other series without a target. It also counts as SeveralHosts,
-// since each may be another machine's.
+// SeveralShares is the Heard.Target of such a source. It also counts as SeveralHosts, since each sum may be another machine's.
 const SeveralShares = OnlyShares + 2
 
 func areShares(target uint32) bool { return target == OnlyShares || target == SeveralShares }
