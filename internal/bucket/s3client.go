@@ -12,20 +12,29 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/signer"
+
+	"github.com/harborlight/tidemark/internal/outbound"
 )
 
 const (
-	defaultRegion      = "us-east-1"
-	credentialsTimeout = 20 * time.Second
+	defaultRegion = "us-east-1"
+	// credentialsTimeout is how long a call waits for credentials. All calls share one fetch, which outlives them, so each
+	// of its requests needs fetchTimeout too.
+	credentialsTimeout, fetchTimeout = 20 * time.Second, 10 * time.Second
 )
 
 // newS3Client returns a client whose address, region, certificates and credentials are those that AWS's own library
 // finds in its variables, files and roles. It makes no request.
 func newS3Client() (*minio.Client, error) {
-	cfg, err := config.LoadDefaultConfig(context.Background(), config.WithDefaultsMode(aws.DefaultsModeLegacy))
+	fetcher := awshttp.NewBuildableClient().WithTimeout(fetchTimeout).WithTransportOptions(func(t *http.Transport) {
+		t.DisableKeepAlives = true // Renewals are far apart.
+	})
+	cfg, err := config.LoadDefaultConfig(context.Background(), config.WithDefaultsMode(aws.DefaultsModeLegacy), config.WithHTTPClient(fetcher),
+		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = fetcher }))
 	if err != nil {
 		return nil, fmt.Errorf("reading the AWS_* variables and AWS's files: %w", err)
 	}
@@ -39,11 +48,12 @@ func newS3Client() (*minio.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	outbound.Configure(transport)
 	if withBundle, ok := cfg.HTTPClient.(*awshttp.BuildableClient); ok && secure {
-		transport.TLSClientConfig.RootCAs = withBundle.GetTransport().TLSClientConfig.RootCAs
+		transport.TLSClientConfig.RootCAs = cmp.Or(withBundle.GetTransport().TLSClientConfig.RootCAs, transport.TLSClientConfig.RootCAs)
 	}
 	options := &minio.Options{
-		Creds:  credentials.New(awsCredentials{cfg.Credentials}),
+		Creds:  credentials.New(&awsCredentials{provider: cfg.Credentials}),
 		Secure: secure, Region: cfg.Region, Transport: transport,
 		// The library's default of ten would keep a query waiting for a server that is down.
 		MaxRetries: 3,
@@ -92,22 +102,32 @@ func endpointOf(cfg aws.Config) string {
 }
 
 // awsCredentials hands the S3 client the credentials of AWS's library, which caches and renews them.
-type awsCredentials struct{ provider aws.CredentialsProvider }
+// The client makes one call at a time.
+type awsCredentials struct {
+	provider aws.CredentialsProvider
+	// failure also answers the calls that have queued behind the one that met it, or each would wait as long again.
+	failure  error
+	failedAt time.Time
+}
 
-func (awsCredentials) IsExpired() bool { return true }
+func (*awsCredentials) IsExpired() bool { return true }
 
-func (c awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+func (c *awsCredentials) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
 	return c.Retrieve()
 }
 
-func (c awsCredentials) Retrieve() (credentials.Value, error) {
+func (c *awsCredentials) Retrieve() (credentials.Value, error) {
+	if c.failure != nil && time.Since(c.failedAt) < time.Second {
+		return credentials.Value{}, c.failure
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), credentialsTimeout)
 	defer cancel()
 	found, err := c.provider.Retrieve(ctx)
 	if err != nil {
 		// The cause is only quoted, or a missing file of credentials would pass for a missing object.
-		return credentials.Value{}, fmt.Errorf("no credentials for the bucket; "+
+		c.failedAt, c.failure = time.Now(), fmt.Errorf("no credentials for the bucket; "+
 			"set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give the machine a role: %v", err)
+		return credentials.Value{}, c.failure
 	}
 	return credentials.Value{
 		AccessKeyID: found.AccessKeyID, SecretAccessKey: found.SecretAccessKey, SessionToken: found.SessionToken,

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/outbound"
 )
 
 type initOptions struct {
@@ -156,5 +157,8 @@ func pinCertificate(file string) (http.RoundTripper, error) {
 		return nil
 	}
 	// The comparison takes the place of the usual check of name and issuer.
-	return &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true, VerifyConnection: verify}}, nil
+	transport := outbound.NewTransport()
+	transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true, VerifyConnection: verify}
+	transport.Proxy = nil // A node's own name is often known only inside its network.
+	return transport, nil
 }

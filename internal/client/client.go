@@ -15,6 +15,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/harborlight/tidemark/internal/outbound"
 )
 
 // Cluster is any node of a cluster, and who is calling it. Only URL is needed.
@@ -28,6 +30,11 @@ type Cluster struct {
 func (c Cluster) As(tenant string) Cluster {
 	c.Tenant = tenant
 	return c
+}
+
+// RoundTripper returns the transport that c's calls go by. The commands' tests put their server in the default client.
+func (c Cluster) RoundTripper() http.RoundTripper {
+	return cmp.Or(c.Transport, http.DefaultClient.Transport, outbound.Shared())
 }
 
 // A Refusal is an answer other than 2xx.
@@ -72,9 +79,7 @@ func (c Cluster) do(ctx context.Context, redirects redirectPolicy, method, path 
 		req.Header.Set(pair[0], pair[1])
 	}
 	c.Identify(req.Header)
-	caller := *http.DefaultClient
-	caller.Transport = cmp.Or(c.Transport, caller.Transport)
-	caller.CheckRedirect = redirects
+	caller := http.Client{Transport: c.RoundTripper(), CheckRedirect: redirects}
 	resp, err := caller.Do(req)
 	if errors.As(err, new(x509.UnknownAuthorityError)) {
 		return nil, fmt.Errorf("%w; if your own authority signed it, name that authority's file in SSL_CERT_FILE", err)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -58,7 +57,7 @@ type member struct {
 }
 
 func (r *roleRouter) RoundTrip(request *http.Request) (*http.Response, error) {
-	transport := cmp.Or(r.named.Transport, http.DefaultClient.Transport, http.DefaultTransport)
+	transport := r.named.RoundTripper()
 	answer, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err

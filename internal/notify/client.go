@@ -48,6 +48,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/link"
+	"github.com/harborlight/tidemark/internal/outbound"
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -146,9 +147,9 @@ type Client struct {
 // newHTTPClient returns a client with connections of its own, unless it is given a transport.
 func newHTTPClient(transport http.RoundTripper) *http.Client {
 	if transport == nil {
-		transport = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: 90 * time.Second,
-		}
+		own := outbound.NewTransport()
+		own.MaxConnsPerHost, own.MaxIdleConnsPerHost = maxConns, maxConns
+		transport = own
 	}
 	return &http.Client{
 		Transport:     transport,

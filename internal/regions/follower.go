@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/outbound"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -42,7 +43,7 @@ type Follower struct {
 // NewFollower returns a Follower, which answers other nodes at once.
 func NewFollower(cfg Config) *Follower {
 	auto := promauto.With(cfg.Metrics)
-	f := &Follower{cfg: cfg, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	f := &Follower{cfg: cfg, transport: outbound.NewTransport()}
 	// Pages are compressed already.
 	f.transport.MaxIdleConnsPerHost, f.transport.DisableCompression = catalog.Shares*(copiesAtOnce+1), true
 	f.copied = auto.NewCounter(prometheus.CounterOpts{

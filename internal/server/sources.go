@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/outbound"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -65,16 +66,9 @@ func (n *node) answersClients(ctx context.Context, id rpc.NodeID) bool {
 // newReadinessCheck returns a function that finds which node answers at a URL, if any, and whether that would admit a write.
 func newReadinessCheck(address string) func(ctx context.Context, keptConnection bool) (_ rpc.NodeID, admits bool, _ error) {
 	target, _ := url.JoinPath(address, "/-/ready") // An address that does not parse fails every probe.
-	clients := map[bool]*http.Client{
-		false: {Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}},
-		true: {
-			Transport: &http.Transport{
-				Proxy:               http.ProxyFromEnvironment,
-				MaxIdleConnsPerHost: 1,
-				IdleConnTimeout:     5 * time.Second,
-			},
-		},
-	}
+	fresh, kept := outbound.NewTransport(), outbound.NewTransport()
+	fresh.DisableKeepAlives, kept.MaxIdleConnsPerHost, kept.IdleConnTimeout = true, 1, 5*time.Second
+	clients := map[bool]*http.Client{false: {Transport: fresh}, true: {Transport: kept}}
 	return func(ctx context.Context, keptConnection bool) (rpc.NodeID, bool, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 		if err != nil {

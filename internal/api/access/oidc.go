@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/outbound"
 )
 
 const (
@@ -70,7 +71,7 @@ func (t pacedTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err := t.pace.Wait(r.Context()); err != nil {
 		return nil, err
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return outbound.Shared().RoundTrip(r)
 }
 
 func (p *Provider) discover() (*discovery, error) {
