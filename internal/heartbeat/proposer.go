@@ -47,6 +47,8 @@ type ProposerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// IsTokenDeleted takes what Sender.Expired was given. If it is nil, none is.
 	IsTokenDeleted func(token string) bool
+	// ClusterVersion decides by which rules the partitions apply their ticks. If it is nil, they go by the newest.
+	ClusterVersion func() release.Version
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	Network   rpc.Caller
@@ -106,6 +108,9 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Members == nil {
 		cfg.Members = cfg.Intakes
+	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	if cfg.IsTokenDeleted == nil {
 		cfg.IsTokenDeleted = func(string) bool { return false }
@@ -243,7 +248,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		p.ledRounds++
 	}
 	round.mostStopped, round.patienceOf, round.isTokenDeleted = round.haveMostStopped(replicas), p.patienceOf, p.cfg.IsTokenDeleted
-	round.version, round.leaps = release.V11, p.cfg.Time.Timeline().Then(round.now).Leaps
+	round.version, round.leaps = p.cfg.ClusterVersion(), p.cfg.Time.Timeline().Then(round.now).Leaps
 	p.findGone(ctx, round)
 	p.findMoved(ctx, round, result.led)
 

@@ -14,8 +14,8 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 	local := heartbeat.Local(n.replicas)
 	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: n.intakes, Placement: n.catalog, Tenant: n.catalog.Tenant, IsTokenDeleted: n.isTokenDeleted,
-		AnswersClients: n.answersClients,
-		Members:        n.memberIDs, Tenants: n.catalog.Tenants, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+		AnswersClients: n.answersClients, ClusterVersion: n.clusterVersion,
+		Members: n.memberIDs, Tenants: n.catalog.Tenants, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.time,

@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Series that fell silent with an unreachable zone, or with two nodes, are awaited with no timer. They also are if a node that could tell what happened never answers (F530).
+Series that fell silent with an unreachable zone, or with two nodes of which one may be running, are awaited with no timer. They also are if a node that could tell what happened never answers (F530).
 
 ## How it showed
 
@@ -28,3 +28,5 @@ The other nodes hear nothing from the zone in either. They wait, because they se
 An outside test of the fixes to late data read the histories, at 754a05b2:
 
 > The evidence is the same for a dark zone, but the pair does not justify having no timer: it is A30's pair, where a timer is the answer, and "however long that lasts" assumes the conclusion. It does not cover the witness that never answers (F530), or two nodes whose connections closed or are refused.
+
+Nodes whose connections are closed or refused no longer count: see [E535](e535-a-killed-zone-withholds-the-pages-of-dead.md).

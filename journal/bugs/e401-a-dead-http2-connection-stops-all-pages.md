@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-One lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -33,9 +23,12 @@ Each retry goes into the dead connection. So does the relay, if the other nodes 
 
 ## The cause
 
-`newHTTPClient` in internal/notify/client.go has a plain `http.Transport`, which takes HTTP/2 over TLS. A timeout then cancels only the stream, and without pings the connection stays in the pool. The retries assume that a timeout closes it, as in HTTP/1.1. Sure.
+`newHTTPClient` in internal/notify/client.go has a plain `http.Transport`, which takes HTTP/2 over TLS. A timeout then cancels only the stream, and without pings the connection stays in the pool. The retries assume that a timeout closes it, as in HTTP/1.1.
 
-## The same mistake elsewhere
+## The fix
 
-E403 (a standby) and E407 (the probes). By reading, also `pacedTransport` of OIDC, where sign-ins would get 503, and the commands' `http.DefaultClient`.
-Build every outgoing transport in one place, with `HTTP2Config.SendPingTimeout` or with HTTP/1.1 alone, and have a test forbid others.
+The transport comes from [package outbound](../outgoing-calls.md), which speaks HTTP/1.1. A call that is given up closes its connection, and the kernel closes the dead ones that are idle.
+
+## The test
+
+`TestTheCallAfterATimeoutLeavesADeadConnection`, and `TestEveryOutgoingTransportIsMadeInOnePlace`, which failed for this client. The run above now passes.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Crashes and hangs
-
-Cause: Work without a bound
-
-**This bug is open.**
-
-## Known issue
-
-One lost connection stops a standby for a quarter of an hour, though the first cluster answers. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -28,10 +18,14 @@ With HTTP/1.1 it copies again after 9 s. With HTTP/2 it did so after 941 s, abou
 
 ## The cause
 
-`NewFollower` in internal/regions/follower.go clones `http.DefaultTransport`, which takes HTTP/2 and sends no pings. `ask` cancels a request after 8 s without bytes, which leaves the connection in the pool. Sure.
+`NewFollower` in internal/regions/follower.go clones `http.DefaultTransport`, which takes HTTP/2 and sends no pings. `ask` cancels a request after 8 s without bytes, which leaves the connection in the pool.
 
 A node with several shares uses up the connection's streams sooner, and then dials again. That was not measured.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, `askToYield` uses this transport too, so both clusters can go on paging for that long after a promotion. See E401 for the others, and for the fix.
+The transport comes from [package outbound](../outgoing-calls.md), which speaks HTTP/1.1. A call that is given up closes its connection, and the kernel closes the dead ones that are idle.
+
+## The test
+
+`TestTheCallAfterATimeoutLeavesADeadConnection`, and `TestEveryOutgoingTransportIsMadeInOnePlace`, which failed for this client. The run above now passes.

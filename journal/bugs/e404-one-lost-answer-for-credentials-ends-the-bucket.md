@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Crashes and hangs
-
-Cause: Work without a bound
-
-**This bug is open.**
-
-## Known issue
-
-One unanswered request to STS cuts a node off from its bucket. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +19,16 @@ With all renewals hanging, `tidemark status` took 20 s, and a stop 28 s. With S3
 
 ## The cause
 
-`awsCredentials.Retrieve` in internal/bucket/s3client.go counts on its 20 s to end the fetch. But the SDK's `CredentialsCache` runs one shared fetch under `suppressedContext`, which has no deadline, and its HTTP client has no timeout by default. Each later call joins that fetch. Sure.
+`awsCredentials.Retrieve` in internal/bucket/s3client.go counts on its 20 s to end the fetch. But the SDK's `CredentialsCache` runs one shared fetch under `suppressedContext`, which has no deadline, and its HTTP client has no timeout by default. Each later call joins that fetch.
 
 Those calls also wait one after the other, 20 s each, under the lock of minio's `Credentials`, whatever their own contexts say.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, a container's endpoint and SSO share that cache and client. Give `LoadDefaultConfig` an HTTP client with a timeout, and renew in the background ahead of the expiry, so that no request waits.
+Each request for credentials has 10 s, at STS, SSO and a container's endpoint alike, and keeps no connection. The SDK then asks again. The calls that have queued behind a failed one get its error at once.
+
+Renewing in the background was not built. A call can still wait 20 s for credentials, whatever its own deadline.
+
+## The test
+
+`TestARequestForCredentialsThatIsNeverAnsweredIsMadeAgain` and `TestCallsThatQueueForCredentialsFailTogether`. The run above now passes.

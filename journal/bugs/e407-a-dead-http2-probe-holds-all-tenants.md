@@ -2,12 +2,6 @@
 
 Area: Rules and the pager
 
-**This bug is open.**
-
-## Known issue
-
-One lost connection of a probe holds the watermark for four minutes, while every write succeeds. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,8 +24,12 @@ The time fits nginx's 128 streams, at one probe a second, plus a retry horizon. 
 
 ## The cause
 
-The kept client of `newReadinessCheck` in internal/server/sources.go takes HTTP/2. A probe's timeout does not close such a connection, and the next probe keeps it from being idle. So a third of all probes fail, which `judgeWay` calls shut. Sure.
+The kept client of `newReadinessCheck` in internal/server/sources.go takes HTTP/2. A probe's timeout does not close such a connection, and the next probe keeps it from being idle. So a third of all probes fail, which `judgeWay` calls shut.
 
-## The same mistake elsewhere
+## The fix
 
-See E401. Pings alone would still let several probes fail here, so give this client HTTP/1.1, or close its connection after a timeout.
+The transport comes from [package outbound](../outgoing-calls.md), which speaks HTTP/1.1. A call that is given up closes its connection, and the kernel closes the dead ones that are idle.
+
+## The test
+
+`TestTheCallAfterATimeoutLeavesADeadConnection`, and `TestEveryOutgoingTransportIsMadeInOnePlace`, which failed for this client. The run above now passes.

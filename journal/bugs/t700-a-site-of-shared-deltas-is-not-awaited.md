@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Senders that fail unseen
-
-**This bug is open** for sources that never write to the same node.
-
-## Known issue
-
-A site that only adds to a shared count is not awaited if no node gets both its requests and those of another source of that count, or for about a minute after it first writes to a node that has restarted. Sending the hosts' own series avoids both.
-
 ## How it showed
 
 It was found while [T343](t343-a-shared-delta-looked-complete.md) was being fixed, by leaving the hosts' gauges out of that case. Shown: 2 of 2 runs on real processes.
@@ -35,10 +25,12 @@ The first two tries failed on real processes. A shared series changes source at 
 
 To count such a source as several hosts was simpler. But the death of a lone sender, which shares with nobody, would then page two hours late.
 
+That left out sources that never write to the same node, and the first minute after a node's restart. Since [every named source is awaited](../a-name-is-believed.md), a lone sender pages late in any case. So the intake no longer looks for a second source, and reports each named sender of sums without a target as one that shares.
+
 ## The cost
 
 Such a source that ends for good must be released, as a site must.
 
 ## The test
 
-`TestASiteThatSendsOnlyASharedDeltaIsAwaited` was marked, and passes. `TestSourcesThatShareACountAtDifferentNodesAreAwaited` is marked. For that, a shard would have to remember which sources add to a series, which has not been tried.
+`TestASiteThatSendsOnlyASharedDeltaIsAwaited` was marked, and passes. `TestANamedSourceIsAwaitedForItsSumsOrElseForItsOwnSeries` has the first request at a fresh node, which was marked too.

@@ -11,6 +11,7 @@ import (
 )
 
 // playSite tells a story of a source of so many hosts, whose tenant has another source that stays well.
+// It names itself, unless label gives it an address of its own.
 func playSite(t *testing.T, hosts int, label func(*agent), story func(*world, []*agent)) {
 	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
 		team := w.newTenant("a", onAllPartitions())
@@ -49,13 +50,23 @@ func TestASiteWhoseHostsShareAnInstanceIsAwaited(t *testing.T) {
 	})
 }
 
+func addPod(a *agent) {
+	a.others = []model.Labels{model.FromStrings("__name__", "memory", "host", a.host, "pod", "web")}
+}
+
 func TestAHostThatReportsItsPodsPagesAsInHealth(t *testing.T) {
 	t.Parallel()
-	addPod := func(a *agent) {
-		a.others = []model.Labels{model.FromStrings("__name__", "memory", "host", a.host, "pod", "web")}
+	aloneAtANode := func(a *agent) {
+		addPod(a)
+		a.source, a.direct, a.home = "", true, a.w.nodes[0]
 	}
-	playSite(t, 1, addPod, func(w *world, site []*agent) {
+	playSite(t, 1, aloneAtANode, func(w *world, site []*agent) {
 		requireDeathPaged(t, site[0], "with its pods", 20*sec)
 		requireNoNotice(w)
 	})
+}
+
+func TestOneHostThatNamesItselfIsAwaited(t *testing.T) {
+	t.Parallel()
+	playSite(t, 1, addPod, requireCutAwaited)
 }

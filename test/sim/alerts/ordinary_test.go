@@ -136,11 +136,16 @@ func TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead(t *testing.T) {
 			w.Pass(5 * time.Minute)
 			requirePaged(w, asInHealth, own)
 			requirePaged(w, inTime, aggregate, alertOn{"Silent", diesLater.host})
-			requireNoticeSince(w, fault)
-			w.Require(w.behind() != "", "not held: the zone's hosts may be alive")
-			declareDead(w, lost...)
-			w.Pass(30 * sec)
-			requirePaged(w, time.Hour, alertOn{"Silent", fleet.agents[6].host})
+			if power {
+				requireNoticeSince(w, fault)
+				w.Require(w.behind() != "", "not held: the zone's hosts may be alive")
+				declareDead(w, lost...)
+				w.Pass(30 * sec)
+				requirePaged(w, time.Hour, alertOn{"Silent", fleet.agents[6].host})
+			} else { // The machines of killed nodes answer, so the zone is not cut off.
+				requireNoNotice(w)
+				requirePaged(w, inTime, alertOn{"Silent", fleet.agents[6].host})
+			}
 			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
 		})
 	})

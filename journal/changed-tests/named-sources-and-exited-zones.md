@@ -1,0 +1,11 @@
+# The tests of named sources, and of a killed zone
+
+These asserted behaviour that was changed on purpose: [a source with a name is always awaited](../a-name-is-believed.md), and [a zone that has exited is no cut](../bugs/e535-a-killed-zone-withholds-the-pages-of-dead.md).
+
+| Test | It asked | It now asks |
+|---|---|---|
+| `seemsSeveral`, in the tests of `internal/heartbeat` | Whether a named source seems one host | The same of a source without a name, for the same requests. Each lone host must also be awaited under a name |
+| `TestOnlyASourceThatSharesACountIsAwaitedForIt`, `TestAGaugeWithoutAHostHidesNoSharedCount` | That a named sender of a count is awaited only once another has added to it | `TestANamedSourceIsAwaitedForItsSumsOrElseForItsOwnSeries`: that it is from its first request on |
+| `TestASourceThatHasOnlyAGaugeLeftIsOneMachineAgain` | That it then pages as one host | That it is then awaited for its own series, at the same moment |
+| `TestAHostThatReportsItsPodsPagesAsInHealth` | A page within 20 s, for a host with a name of its own | The same limit, for a host that is alone at a node's address. `TestOneHostThatNamesItselfIsAwaited` has the named one |
+| `TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead/killed` | A notice, and the dead hosts' pages within an hour once the zone is declared dead | No notice, and those pages within 150 s with no operator. The dark zone is unchanged |
