@@ -37,7 +37,7 @@ func TestALoneSenderOfADeltaPagesWhenItDies(t *testing.T) {
 	sendOther := func() { postUntilFinal(t, r.node.URL+"/api/v2/write", "cpu,host=a busy=1", "X-Tidemark-Source", "eu") }
 	for second := range int64(24) {
 		r.until(second)
-		r.sendOrders("us", 1000)
+		r.sendOrders("", 1000) // A sender with a name is always awaited.
 		sendOther()
 	}
 	r.put(`{name: g, interval: 1s, rules: [{alert: NoOrders, expr: "absent_over_time(orders[5s])"}]}`)
