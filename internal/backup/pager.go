@@ -96,7 +96,7 @@ func (r *restore) restorePager(ctx context.Context, id string) error {
 		if err != nil {
 			return err
 		}
-		if err := send(ctx, r.to.As(id), http.MethodPost, "/alertmanager/config", document); err != nil {
+		if err := send(ctx, r.to.As(id), http.MethodPost, "/alertmanager/config?restored=true", document); err != nil {
 			return err
 		}
 	} else if present == nil {

@@ -21,7 +21,7 @@ const (
 
 	folderLayout = `In the folder and below it:
   settings.yml       the tenant's settings, at the top
-  alertmanager.yml   its pager, at the top; every *.tmpl is one of its templates
+  alertmanager.yml   its pager, at the top; its templates are the files that it names, and every *.tmpl
   *.json             a dashboard, whose ID is the file's name
   *.yml, *.yaml      rules, in the namespace of the file's path from the folder; also *.rules
 Tests of rules, files of other kinds, and names that begin with a dot are passed over.`
@@ -33,8 +33,9 @@ type folder struct {
 	dashboards map[string][]byte
 	settings   tenant.Overrides
 	// pager is the document to post, or nil.
-	pager     []byte
-	templates map[string]string
+	pager []byte
+	// templates has the paths of the files that end in .tmpl.
+	templates []string
 	// origins has the file that gave each thing of which there may be only one.
 	origins map[string]string
 }
@@ -76,7 +77,7 @@ func readFolder(root string, external externalLabelsFlag) (*folder, error) {
 	}
 	f := &folder{
 		rules:      ruleFiles{ruleSet{}, external, map[string][]string{}},
-		dashboards: map[string][]byte{}, templates: map[string]string{}, origins: map[string]string{},
+		dashboards: map[string][]byte{}, origins: map[string]string{},
 	}
 	var errs []error
 	for _, name := range names {
@@ -91,16 +92,36 @@ func readFolder(root string, external externalLabelsFlag) (*folder, error) {
 	case len(f.templates) > 0 && (f.pager == nil || wholeDocument.Match(f.pager)):
 		return nil, fmt.Errorf("%s has templates, but no plain alertmanager.yml at its top for them to go with", root)
 	case f.pager != nil && !wholeDocument.Match(f.pager):
-		f.pager, err = amconfig.Document{Config: string(f.pager), Templates: f.templates}.YAML()
+		patterns := amconfig.TemplatePatterns(f.pager)
+		for _, name := range names {
+			if !isKnownKind(name) && slices.ContainsFunc(patterns, func(pattern string) bool { return namesInFolder(pattern, name) }) {
+				f.templates = append(f.templates, filepath.Join(root, name))
+			}
+		}
+		f.pager, err = documentOf(f.pager, root, f.templates)
 	}
 	return f, err
+}
+
+func isKnownKind(name string) bool {
+	return slices.Contains([]string{".yml", ".yaml", ".rules", ".json", ".tmpl"}, strings.ToLower(path.Ext(name)))
+}
+
+// namesInFolder reports whether one of a pager's patterns means a file of the folder. A pattern for another place, such as
+// /etc/alertmanager/templates/*, is taken to mean the files that end like it, but never all files at the top.
+func namesInFolder(pattern, name string) bool {
+	if filepath.IsLocal(pattern) {
+		matched, _ := path.Match(path.Clean(pattern), name)
+		return matched
+	}
+	return amconfig.EndsAlike(pattern, name) && (path.Base(pattern) != "*" || strings.Contains(name, "/"))
 }
 
 func (f *folder) isEmpty() bool { return len(f.origins)+len(f.rules.ruleSet) == 0 }
 
 func (f *folder) add(root, name string) error {
 	extension, stem := strings.ToLower(path.Ext(name)), strings.TrimSuffix(name, path.Ext(name))
-	if !slices.Contains([]string{".yml", ".yaml", ".rules", ".json", ".tmpl"}, extension) {
+	if !isKnownKind(name) {
 		return nil
 	}
 	text, err := readText(filepath.Join(root, name))
@@ -116,8 +137,8 @@ func (f *folder) add(root, name string) error {
 	}
 	switch {
 	case extension == ".tmpl":
-		f.templates[path.Base(name)] = string(text)
-		return claim("the template " + path.Base(name))
+		f.templates = append(f.templates, filepath.Join(root, name))
+		return nil
 	case strings.EqualFold(stem, "settings"):
 		if f.settings, err = parseSettingsFile(text); err == nil {
 			err = f.settings.CheckPatterns()

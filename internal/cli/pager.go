@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"encoding/json"
+	"io/fs"
 	"maps"
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -57,7 +59,8 @@ func (c *invocation) applyPager(args []string) error {
 		return err
 	}
 	if !wholeDocument.Match(body) {
-		body, err = documentOf(string(body), args[1:])
+		folder := filepath.Dir(args[0])
+		body, err = documentOf(body, folder, withNamedTemplates(args[1:], body, folder))
 	} else if len(args) > 1 {
 		err = misuse("%s has its templates in template_files; name no others", args[0])
 	}
@@ -70,14 +73,48 @@ func (c *invocation) applyPager(args []string) error {
 	return c.show(struct{}{}, func(t table) { t.printf("Applied. \"tidemark pager test\" sends a page.") })
 }
 
-func documentOf(config string, templates []string) ([]byte, error) {
-	d := amconfig.Document{Config: config, Templates: map[string]string{}}
-	for _, path := range templates {
-		text, err := os.ReadFile(path)
+// withNamedTemplates adds to some files those that a configuration names in its own folder or below. A file that
+// was given takes the place of one of the same name.
+func withNamedTemplates(given []string, config []byte, folder string) []string {
+	all := slices.Clone(given)
+	for _, pattern := range amconfig.TemplatePatterns(config) {
+		if filepath.IsAbs(pattern) {
+			pattern = pathFrom(folder, pattern)
+		}
+		named, _ := fs.Glob(os.DirFS(folder), path.Clean(pattern)) // A pattern that is malformed, or leaves the folder, matches nothing.
+		for _, name := range named {
+			file := filepath.Join(folder, name)
+			isGiven := slices.ContainsFunc(given, func(other string) bool { return filepath.Base(other) == path.Base(name) })
+			if info, err := os.Stat(file); err == nil && !info.IsDir() && !isGiven && !slices.Contains(all, file) {
+				all = append(all, file)
+			}
+		}
+	}
+	return all
+}
+
+// pathFrom returns the way from a folder to a file, with slashes.
+func pathFrom(folder, file string) string {
+	folder, _ = filepath.Abs(folder) // These fail only without a working directory, and nothing could then be read.
+	file, _ = filepath.Abs(file)
+	relative, _ := filepath.Rel(folder, file)
+	return filepath.ToSlash(relative)
+}
+
+// documentOf joins a configuration in some folder and its templates. Their names keep their folders if the order of
+// loading depends on those.
+func documentOf(config []byte, folder string, templates []string) ([]byte, error) {
+	d := amconfig.Document{Config: string(config), Templates: map[string]string{}}
+	keepsFolders := amconfig.HaveSeveralFolders(amconfig.TemplatePatterns(config))
+	for _, file := range templates {
+		text, err := readText(file)
 		if err != nil {
 			return nil, err
 		}
-		name := filepath.Base(path)
+		name := filepath.Base(file)
+		if keepsFolders {
+			name = path.Clean("/" + pathFrom(folder, file))[1:] // This drops the steps upwards.
+		}
 		if _, twice := d.Templates[name]; twice {
 			return nil, misuse("two templates are called %s; rename one", name)
 		}

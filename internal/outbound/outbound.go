@@ -26,14 +26,18 @@ func NewTransport() *http.Transport {
 // Shared returns the transport for calls that need no connections of their own.
 var Shared = sync.OnceValue(func() http.RoundTripper { return NewTransport() })
 
-// Configure is NewTransport for a transport that a library has made.
-func Configure(t *http.Transport) {
+// Dialer returns one whose connections end within 20 s of their peer's death, if they are quiet.
+func Dialer() *net.Dialer {
 	const probeEvery = 5 * time.Second
-	dialer := net.Dialer{
-		Timeout:         30 * time.Second,
+	return &net.Dialer{
+		Timeout:         15 * time.Second,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: probeEvery, Interval: probeEvery, Count: 3},
 	}
-	t.Proxy, t.DialContext = http.ProxyFromEnvironment, dialer.DialContext
+}
+
+// Configure is NewTransport for a transport that a library has made.
+func Configure(t *http.Transport) {
+	t.Proxy, t.DialContext = http.ProxyFromEnvironment, Dialer().DialContext
 	t.TLSHandshakeTimeout, t.IdleConnTimeout = 10*time.Second, time.Minute
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-Templates override each other by their files' names, so a page goes to the wrong people. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,10 +17,14 @@ In Tidemark it goes to front-desk@example.org, because `shared` sorts after `pay
 
 ## The cause
 
-`parseTemplates` in internal/notify/pager/receiver/child.go parses all of `template_files` in the order of their names. The list `templates` is read only for a hint in one error. Sure.
+`parseTemplates` in internal/notify/pager/receiver/child.go parses all of `template_files` in the order of their names. The list `templates` is read only for a hint in one error.
 
-## The same mistake elsewhere
+## The fix
 
-A file that the list does not name is loaded too, so a retired `z-old.tmpl` in the folder overrides the present one (by reading). E342 is the reverse: a file that the list names is left out.
+The files are loaded in the order of `templates`. One that the list does not name is still loaded, since stored configurations rely on that, but first, so it overrides no listed file.
 
-Let the list decide which files are loaded, and in which order. `apply` must then keep enough of each path to tell `shared/*.tmpl` from `local/*.tmpl`. Where the list cannot decide, refuse a name that two files define.
+Where the list has several folders, the commands send each file's name with its folder. If a posted name could be in several of them, and two files define one template differently, the configuration is refused.
+
+## The test
+
+`TestTheListOfTemplatesDecidesWhichDefinitionCounts`. The run above now passes.

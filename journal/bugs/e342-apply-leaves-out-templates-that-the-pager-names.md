@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-`apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,10 +17,14 @@ A folder has `alertmanager.yml` with `templates: ['*.tpl']`, and `people.tpl`, w
 
 ## The cause
 
-`folder.add` in internal/cli/folder.go goes by the ending alone. The check that should catch it is off: `firstUnmatched` in internal/notify/pager/amconfig/config.go takes any pattern with `*` and without `/` as matched, so `blameConfiguration` in receiver/child.go passes the error over. Sure.
+`folder.add` in internal/cli/folder.go goes by the ending alone. The check that should catch it is off: `firstUnmatched` in internal/notify/pager/amconfig/config.go takes any pattern with `*` and without `/` as matched, so `blameConfiguration` in receiver/child.go passes the error over.
 
-## The same mistake elsewhere
+## The fix
 
-By reading: `pager apply` without the files is accepted too, under the commonest pattern, `*.tmpl`. So is a call in a branch that the made-up alert does not take, such as the one for a resolution. A missing file that only overrides a default, such as `slack.default.text`, gives no error at all.
+`apply` and `pager apply` both send the files that `templates` names. Neither reads outside the configuration's folder, or a pull request could have CI post any of its files.
 
-Have both commands read the files that `templates` names, from the configuration's folder. Refuse any call of an undefined template, by walking the parsed trees.
+The node walks the parsed templates, and refuses a call of an undefined one in any branch that a setting can reach. A restore is exempt, since earlier releases have stored such configurations.
+
+## The test
+
+`TestBothCommandsSendTheTemplatesThatAPagerNames` and `TestACallOfAnUndefinedTemplateIsFoundInAnyBranch`. The run above now passes.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A shortened page loses the annotation that was its address. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +19,14 @@ With `to: '{{ .CommonAnnotations.mail }}'` and a mail server that refuses the si
 
 ## The cause
 
-`withoutAnnotations` and `standIn` in internal/notify/pager/plan/shorter.go replace all annotations, and every template is then expanded again, including those that `Integration.Exact` marks as addresses. Sure.
+`withoutAnnotations` and `standIn` in internal/notify/pager/plan/shorter.go replace all annotations, and every template is then expanded again, including those that `Integration.Exact` marks as addresses.
 
-## The same mistake elsewhere
+## The fix
 
-By reading: the same goes for a routing key, a severity or a webhook's URL. A stand-in also has only the shared labels, and an abridged group only its first alerts, so an address that is built from each alert's labels changes too. Answers of 500, 502 and 504 count as refusals, so a receiver that recovers between two tries gets the bare page.
+Each shorter form takes its addresses, keys, severity and priority from the expansion of the whole notification. Links, colours and icons are expanded anew, since one of them may be what is refused. An abridged group has its addresses expanded by themselves, from all its alerts.
 
-Expand the exact settings once, from the whole notification, and keep them for every shorter form.
+So an address that the service refuses now fails, and `tidemark pager` says so, where the bare page went to the template's default.
+
+## The test
+
+`TestAShorterMessageGoesWhereTheWholeOneWould` and `TestAnAbridgedMessageGoesToTheAddressesOfAllItsAlerts`. The run above now passes.

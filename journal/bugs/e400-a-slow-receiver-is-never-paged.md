@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A mail server that takes over 15 s is never paged, or gets the page again and again. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,9 +24,13 @@ RFC 5321, 4.5.3.2, gives the greeting five minutes and the end of the data ten. 
 
 ## The cause
 
-`AttemptTimeout` in internal/notify/pager/receiver/receiver.go bounds every attempt, with all its round trips. Sure.
+`AttemptTimeout` in internal/notify/pager/receiver/receiver.go bounds every attempt, with all its round trips.
 `Notification.ID` in plan/plan.go hashes the record's revision, which `Failed` raises. So the one retry whose outcome is unknown gets a new ID, and no mailbox can drop it.
 
-## The same mistake elsewhere
+## The fix
 
-By reading: a webhook's own `timeout: 60s` is accepted and has no effect, and its `Idempotency-Key` changes likewise. Let the limit grow after each timeout, up to `group_interval`, and keep the ID until an attempt is clearly refused.
+An attempt may take [as long as in Alertmanager](../slow-receivers.md), but for a minute at first. One that got no answer keeps its ID, from cluster version 12.
+
+## The test
+
+`TestAReceiverMayTakeLongerThanTheShortestTimeout` and `TestANotificationKeepsItsIDUntilTheReceiverAnswers`. The run above now passes.

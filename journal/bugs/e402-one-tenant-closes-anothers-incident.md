@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-One tenant's incident swallows another's page at Opsgenie or PagerDuty, and then closes it. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,8 +24,16 @@ Two separate Alertmanagers would also collide. But here one product sends both, 
 
 ## The cause
 
-`Group.Key` in internal/notify/pager/plan/view.go has the route and the group's labels, but not the tenant. Sure.
+`Group.Key` in internal/notify/pager/plan/view.go has the route and the group's labels, but not the tenant.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, VictorOps, Jira, incident.io and a webhook's `groupKey` go by that key too. Put the tenant into the key of each new group, and keep the old key for an incident that is open. At the least, write `tenant` into `group_by` in the form and the manual.
+From cluster version 12, the key of a new incident is `{tenant="prod"}/` and then Alertmanager's. The record of each integration notes which kind of key its receiver knows, and that changes only when nothing fires there and no attempt is in doubt. So an incident that is open at the upgrade is resolved under its old key.
+
+The tenant `default` keeps Alertmanager's key. It can collide with no other, and a team that moves in from its own Alertmanager goes on with the incidents that it has.
+
+To write `tenant` into `group_by` was the cheaper way. It would have left out every configuration that is stored or brought along.
+
+## The test
+
+`TestEachTenantsIncidentHasAKeyOfItsOwnAndKeepsItThroughTheUpgrade`. The run above now passes.

@@ -16,6 +16,8 @@ A series remembers that it is shared, but not by whom. So any shared delta of th
 
 A source is awaited for its shares only once an intake has had one of its deltas from another source too. That opens T700 again for sources that never write to the same node.
 
+That rule has since been taken out. [Every source with a name is awaited](../a-name-is-believed.md), so such a sender now gets `TidemarkSourceSilent` by design.
+
 ## The tests
 
-`TestOnlyASourceThatSharesACountIsAwaitedForIt`.
+`TestALoneSenderOfADeltaIsNoticedWhenItDiesAndPagesOnceReleased`.

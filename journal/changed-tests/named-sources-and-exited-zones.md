@@ -9,4 +9,4 @@ These asserted behaviour that was changed on purpose: [a source with a name is a
 | `TestASourceThatHasOnlyAGaugeLeftIsOneMachineAgain` | That it then pages as one host | That it is then awaited for its own series, at the same moment |
 | `TestAHostThatReportsItsPodsPagesAsInHealth` | A page within 20 s, for a host with a name of its own | The same limit, for a host that is alone at a node's address. `TestOneHostThatNamesItselfIsAwaited` has the named one |
 | `TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead/killed` | A notice, and the dead hosts' pages within an hour once the zone is declared dead | No notice, and those pages within 150 s with no operator. The dark zone is unchanged |
-| `TestALoneSenderOfADeltaPagesWhenItDies` | That a lone sender with a name pages | The same, for one without |
+| `TestALoneSenderOfADeltaPagesWhenItDies` | That a lone sender with a name pages | `TestALoneSenderOfADeltaIsNoticedWhenItDiesAndPagesOnceReleased`: the notice and no page, and then the page after a release |

@@ -4,7 +4,7 @@ The constants and rare cases behind [the manual's page](../../docs/pager.md), wh
 
 ## When a receiver fails
 
-An attempt may take 15 seconds. It is made again after a second, then after twice as long each time up to 30 seconds, and at once when the configuration changes. A 429 or 503 with `Retry-After` puts the group's next attempt off for as long as it asks, up to 10 minutes. Other
+An attempt may take [15 seconds to ten minutes](../slow-receivers.md). It is made again after a second, then after twice as long each time up to 30 seconds, and at once when the configuration changes. A 429 or 503 with `Retry-After` puts the group's next attempt off for as long as it asks, up to 10 minutes. Other
 integrations and other tenants do not wait for it. When the receiver is back, it is told of what fires, and of what came and went in the last hour.
 
 One alert that a receiver cannot take does not keep its group from paging. After half a minute of errors other than 429 and 503, each attempt that fails is followed by the same without annotations.

@@ -31,16 +31,22 @@ func TestASiteThatSendsOnlyASharedDeltaIsAwaited(t *testing.T) {
 	}
 }
 
-func TestALoneSenderOfADeltaPagesWhenItDies(t *testing.T) {
+func TestALoneSenderOfADeltaIsNoticedWhenItDiesAndPagesOnceReleased(t *testing.T) {
 	t.Parallel()
 	r := startScrapeRig(t, 1, `{"lateness_seconds": 5, "retry_horizon_seconds": 5}`)
 	sendOther := func() { postUntilFinal(t, r.node.URL+"/api/v2/write", "cpu,host=a busy=1", "X-Tidemark-Source", "eu") }
 	for second := range int64(24) {
 		r.until(second)
-		r.sendOrders("", 1000) // A sender with a name is always awaited.
+		r.sendOrders("us", 1000)
 		sendOther()
 	}
 	r.put(`{name: g, interval: 1s, rules: [{alert: NoOrders, expr: "absent_over_time(orders[5s])"}]}`)
+	eventually(t, func(t *assert.CollectT) {
+		sendOther()
+		require.Contains(t, r.pages(), "TidemarkSourceSilent")
+	})
+	require.NotContains(t, r.pages(), "NoOrders")
+	require.Equal(t, http.StatusOK, call("POST", r.node.URL+"/api/v1/watermark/release?source=us", "").status)
 	eventually(t, func(t *assert.CollectT) {
 		sendOther()
 		require.Contains(t, r.pages(), "NoOrders")

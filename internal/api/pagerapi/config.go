@@ -65,6 +65,9 @@ func (a api) accept(r *request) (catalog.Pager, error) {
 		stored = source.Config
 	}
 	accepted, err := a.Sandbox.Accept(r.ctx, r.tenant, posted, stored)
+	if accepted.Flaw != "" && r.URL.Query().Get("restored") != "true" { // Earlier releases took such configurations.
+		return catalog.Pager{}, refuse(http.StatusBadRequest, "%s", accepted.Flaw)
+	}
 	return catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}, err
 }
 

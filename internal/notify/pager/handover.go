@@ -20,7 +20,7 @@ const (
 	methodUnderWay rpc.Method = "pager.under_way"
 	// handover is how long a new leader lets the old one record its notifications in any case.
 	handover = time.Second
-	// longestHandover is more than an attempt may take. It bounds the wait for a node that cannot record its outcome.
+	// longestHandover bounds the wait for a node that cannot record its outcome, or whose receiver is slow.
 	longestHandover = 20 * time.Second
 )
 

@@ -1,15 +1,12 @@
 package pager
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
@@ -150,7 +147,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	}
 	now := r.Now()
 	room := r.room(r.tenant)
-	r.planner.AlertBytes = room
+	r.planner.AlertBytes, r.planner.WritesV11 = room, r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion().WritesV11()
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}
@@ -237,131 +234,4 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 			r.wakeUp()
 		}()
 	}
-}
-
-// errNotSent means that a notification was not sent, for a reason that is not the receiver's.
-var errNotSent = errors.New("this node cannot send the notification just now")
-
-// attemptGuarded records a crash as a failure, which the tenant sees, and after which the notification is tried again.
-func (r *runner) attemptGuarded(
-	ctx context.Context, source *catalog.Pager, m receiver.Message,
-) (record *pagerstate.Record, retryAfter time.Duration) {
-	w := r.guarded("notification", source, fmt.Sprintf(", %s (%x)", m.Integration.Name, m.Key))
-	err := r.cfg.Guard.Run(ctx, w, func(ctx context.Context) error {
-		record, retryAfter = r.attempt(ctx, source, m)
-		return nil
-	})
-	if err != nil {
-		record, retryAfter = m.Failed(r.Now(), err.Error()), 0
-	}
-	return record, retryAfter
-}
-
-// maxPausesOfAttempt bounds the time for which the parts of one notification keep back the next of its group.
-const maxPausesOfAttempt = 90 * time.Second
-
-// attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
-func (r *runner) attempt(
-	ctx context.Context, source *catalog.Pager, m receiver.Message,
-) (_ *pagerstate.Record, retryAfter time.Duration) {
-	var thread *pagerstate.Thread
-	var templateError string
-	var cut bool
-	send := func(n *plan.Notification) error {
-		m := m
-		m.Notification = n
-		expanded, err := r.cfg.Sandbox.Expand(ctx, m)
-		if err != nil {
-			return errors.New("the server could not expand the templates just now")
-		}
-		templateError = expanded.TemplateError()
-		receipt, err := r.send(ctx, source, m, expanded)
-		thread, cut = cmp.Or(thread, receipt.Thread), receipt.Cut
-		if busy, ok := errors.AsType[*receiver.BusyError](err); ok {
-			retryAfter = busy.RetryAfter
-		}
-		return err
-	}
-	var paused time.Duration
-	pause := func(least time.Duration) bool {
-		wait := max(least, retryAfter)
-		if wait > maxPausesOfAttempt-paused {
-			return false
-		}
-		paused, retryAfter = paused+wait, 0
-		return clock.Sleep(ctx, wait)
-	}
-	switch err := send(m.Notification); {
-	case err == nil && cut:
-		return m.Sent(thread, cmp.Or(templateError, "the message was too long for the receiver, so it was shortened")), 0
-	case err == nil:
-		return m.Sent(thread, templateError), 0
-	case errors.Is(err, errNotSent):
-		return nil, 0
-	case m.SendShorter(err, send, pause):
-		return m.Sent(thread, err.Error()+", so it was sent a shorter message"), 0
-	case templateError != "":
-		return m.Failed(r.Now(), err.Error()+", after a template had failed: "+templateError), retryAfter
-	default:
-		return m.Failed(r.Now(), err.Error()), retryAfter
-	}
-}
-
-// send returns what Expanded.Send does, or else errNotSent.
-func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Message, expanded receiver.Expanded) (receiver.Receipt, error) {
-	memory := r.cfg.Memory
-	if m.Attempts() > 0 {
-		memory = r.cfg.RetryMemory
-	}
-	held := &holding{pool: memory, holder: budget.Holder{Tenant: r.tenant}}
-	defer held.end()
-	if !held.take(min(expanded.Bytes(), memory.Most()/2)) {
-		return receiver.Receipt{}, errNotSent
-	}
-
-	// A deposed leader would send what its successor has sent already, or has since resolved. The attempt's time runs
-	// from before the log is asked, so a node that has been paused since then sends nothing.
-	ctx, cancel := context.WithTimeout(ctx, receiver.AttemptTimeout)
-	defer cancel()
-	t, ok := r.cfg.Catalog.Tenant(r.tenant)
-	if !ok || r.Epoch(r.tenant) != source.Created || r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created}) != nil {
-		return receiver.Receipt{}, errNotSent
-	}
-	receipt, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate, held.take)
-	r.noteAttempt(m.Notification, err)
-	if err != nil {
-		r.failed.WithLabelValues(m.Integration.Kind).Inc()
-		r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
-			"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
-		return receiver.Receipt{}, err
-	}
-	r.sent.WithLabelValues(m.Integration.Kind).Inc()
-	return receipt, nil
-}
-
-// A holding is the memory of one attempt. It is safe for concurrent use.
-type holding struct {
-	pool   *budget.Pool
-	holder budget.Holder
-
-	mu    sync.Mutex
-	bytes int64
-	ended bool
-}
-
-func (h *holding) take(bytes int64) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.ended || !h.pool.Take(h.holder, bytes) {
-		return false
-	}
-	h.bytes += bytes
-	return true
-}
-
-func (h *holding) end() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.ended = true
-	h.pool.Give(h.holder, h.bytes)
 }

@@ -150,7 +150,7 @@ func inherit(c *pagerstate.Change, logged *pagerstate.Tenant, now int64) {
 			if slices.Contains(r.Firing, id) {
 				c.Records = append(c.Records, &pagerstate.Record{
 					Key: r.Key, Revision: 1, Receiver: r.Receiver, Integration: r.Integration, Open: true,
-					FlushedAt: r.FlushedAt, NotifiedAt: r.NotifiedAt, Firing: []uint64{id}, Thread: r.Thread,
+					FlushedAt: r.FlushedAt, NotifiedAt: r.NotifiedAt, Firing: []uint64{id}, Thread: r.Thread, TenantInKey: r.TenantInKey,
 				})
 			}
 		}

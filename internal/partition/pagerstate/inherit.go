@@ -57,6 +57,9 @@ func withTold(own, theirs *Record, more []uint64) *Record {
 	if !r.Open {
 		r.Open, r.FlushedAt, r.BegunAt = true, 0, 0 // The flush is due at once, so no page of this cluster's waits for longer.
 	}
+	if len(r.Firing) == 0 {
+		r.TenantInKey = theirs.TenantInKey
+	}
 	r.Revision, r.Firing, r.Thread = r.Revision+1, append(r.Firing, more...), cmp.Or(r.Thread, theirs.Thread)
 	return r
 }

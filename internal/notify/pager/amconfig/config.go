@@ -3,7 +3,6 @@ package amconfig
 import (
 	"context"
 	"fmt"
-	"path"
 	"reflect"
 	"regexp"
 	"slices"
@@ -41,7 +40,8 @@ type Config struct {
 	Receivers []*Receiver
 	// ResolveTimeout is how long an alert fires that is posted without an end.
 	ResolveTimeout time.Duration
-	Templates      map[string]string
+	// Templates are in the order in which they are to be loaded.
+	Templates []TemplateFile
 	// UnmatchedTemplates is the first pattern under "templates" that matches none of Templates, if there is one.
 	UnmatchedTemplates string
 	Secrets            Secrets
@@ -82,8 +82,8 @@ func Parse(d Document) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{ResolveTimeout: time.Duration(loaded.Global.ResolveTimeout), Templates: d.Templates, Secrets: secretValues(tree)}
-	c.UnmatchedTemplates = firstUnmatched(loaded.Templates, d.Templates)
+	c := &Config{ResolveTimeout: time.Duration(loaded.Global.ResolveTimeout), Secrets: secretValues(tree)}
+	c.addTemplates(loaded.Templates, d.Templates)
 	c.addIntervals(loaded)
 	if err := c.addReceivers(loaded.Receivers); err != nil {
 		return nil, err
@@ -127,21 +127,6 @@ func refuseLocalAccess(v reflect.Value, name string) error {
 		}
 	}
 	return err
-}
-
-// firstUnmatched goes by names alone. All of a document's templates are always loaded, and no file of the server's.
-func firstUnmatched(patterns []string, templates map[string]string) string {
-	for _, pattern := range patterns {
-		found := strings.Contains(pattern, "*") && !strings.Contains(pattern, "/")
-		for name := range templates {
-			matched, _ := path.Match(path.Base(pattern), name) // A malformed pattern matches nothing.
-			found = found || matched
-		}
-		if !found {
-			return pattern
-		}
-	}
-	return ""
 }
 
 func (c *Config) addIntervals(loaded *config.Config) {

@@ -17,8 +17,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"unicode"
@@ -145,8 +145,8 @@ func parseDocument(posted []byte) (d Document, err error) {
 		return d, errors.New(advice)
 	}
 	for name := range d.Templates {
-		if name != path.Base(name) || name == "." || name == ".." {
-			return d, fmt.Errorf("template_files: %q must be a plain name, without a folder", name)
+		if !fs.ValidPath(name) || name == "." {
+			return d, fmt.Errorf("template_files: %q must be a name such as chat.tmpl or shared/chat.tmpl", name)
 		}
 	}
 	return d, nil

@@ -43,6 +43,8 @@ type Integration struct {
 	// Exact has the indexes of the templates whose settings take no free text, such as an address or a severity. With each
 	// is what it becomes if it fails. For an empty one, the integration or the service takes its own default.
 	Exact map[int]string
+	// addresses are the templates that say where a notification goes, or how urgent it is.
+	addresses []string
 	// Settings is a receiver that has this integration alone.
 	Settings config.Receiver
 }
@@ -129,12 +131,19 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 				copied.FieldByIndex(field.Index).Set(in.withoutTemplates(value))
 				for i := first; i < len(in.Templates) && exactSetting.MatchString(field.Name); i++ {
 					in.Exact[i] = requiredDefaults[field.Name]
+					if addressSetting.MatchString(field.Name) {
+						in.addresses = append(in.addresses, in.Templates[i])
+					}
 				}
 			}
 		}
 	}
 	return copied
 }
+
+// IsAddress reports whether one of the Templates decides whom a notification reaches. It goes by the text, since a mail's
+// headers repeat its addresses.
+func (in *Integration) IsAddress(i int) bool { return slices.Contains(in.addresses, in.Templates[i]) }
 
 // addTemplate returns what stands for a template in the settings.
 func (in *Integration) addTemplate(text string) string {
@@ -150,6 +159,9 @@ var neverExpanded = []string{"HTTPConfig", "TLSConfig", "AuthPassword", "AuthSec
 
 // exactSetting matches the names of the settings for which a service refuses a sentence.
 var exactSetting = regexp.MustCompile(`(URL|Key|ID|Type)$|^(Severity|Priority|Color|Sound|Device|Channel|Href|Src|TitleLink|IconEmoji|Responders|Project|Labels|From|To|ToUser|ToParty|ToTag)$`)
+
+// addressSetting matches those among them that are more than a link or a decoration.
+var addressSetting = regexp.MustCompile(`(Key|ID)$|^((API|Webhook)?URL|Severity|Priority|Device|Channel|Responders|Project|From|To|ToUser|ToParty|ToTag)$`)
 
 // requiredDefaults are Alertmanager's for the exact settings that a service does not take empty.
 var requiredDefaults = map[string]string{"Severity": "error"}

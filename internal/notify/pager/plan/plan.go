@@ -3,15 +3,12 @@ package plan
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/alertmanager/notify"
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -58,71 +55,6 @@ type Plan struct {
 	// questions are the spells that would page after a mute, unless their ends are only late.
 	questions []*pagerstate.Spell
 }
-
-// A Notification is one message about a group, for one integration.
-type Notification struct {
-	// Key is that of its record in the notification log.
-	Key              uint64
-	Group            *Group
-	Integration      *amconfig.Integration
-	Firing, Resolved []*Alert
-	Reason           notify.NotifyReason
-	// Thread is the Slack message about the same incident, if there is one to update or answer.
-	Thread *pagerstate.Thread
-
-	before, after *pagerstate.Record
-	// untoldEnd says that an alert has ended of which the integration would be told, if it took resolutions.
-	untoldEnd bool
-	// unmutesSoon says that an alert is left out only for a mute that is over, and whose end its data has yet to pass.
-	unmutesSoon bool
-	// leftOut is for the next record.
-	leftOut []*pagerstate.LeftOut
-	// untold and listedAt are for the record of a failure.
-	untold   []uint64
-	listedAt int64
-	// tries counts the failures of this message within one attempt. See SendShorter.
-	tries int
-}
-
-// Unconfirmed notes that the notification goes by a revision of the configuration that may not be the latest.
-func (n *Notification) Unconfirmed(revision uint64) { n.after.UnconfirmedRevision = revision }
-
-// Attempts counts the times that the notification has failed.
-func (n *Notification) Attempts() int { return int(n.before.Failure.GetAttempts()) }
-
-// ID is the same for a notification that a new leader sends because it has no record of the old one's attempt. It differs
-// for any other, even a retry, since a receiver may answer a repeated ID with the error that it gave before.
-func (n *Notification) ID(tenant string) string {
-	h := xxh3.New()
-	fmt.Fprintln(h, tenant, n.Key, n.before.Revision, n.before.FlushedAt, len(n.Firing))
-	for _, a := range slices.Concat(n.Firing, n.Resolved) {
-		fmt.Fprintln(h, xxh3.Hash(a.Labels), xxh3.Hash(a.Annotations), a.ReceivedAt)
-	}
-	if n.tries > 0 {
-		fmt.Fprintln(h, n.tries)
-	}
-	return fmt.Sprintf("%x", h.Sum128().Bytes())
-}
-
-// Sent returns the record to store once the integration has taken the notification.
-func (n *Notification) Sent(thread *pagerstate.Thread, templateError string) *pagerstate.Record {
-	r := proto.CloneOf(n.after)
-	r.Thread = thread
-	r.TemplateError = storable(templateError)
-	return r
-}
-
-// Failed returns the record to store after an attempt that failed. It leaves the flush due.
-func (n *Notification) Failed(at int64, cause string) *pagerstate.Record {
-	r := proto.CloneOf(n.before)
-	r.Revision++
-	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: storable(cause)}
-	r.Failure.Untold, r.Failure.ListedAt = n.untold, n.listedAt
-	return r
-}
-
-// storable makes an error's text valid UTF-8, without which a record cannot be encoded. It may quote any bytes of a tenant's.
-func storable(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // A planning is the making of one Plan.
 type planning struct {
@@ -265,7 +197,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	if in.SendResolved {
 		w.doubtRefired(r, due, members, told)
 	}
-	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, listedAt: w.now}
+	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, listedAt: w.now, writesV11: w.planner.WritesV11}
 	review.sort(ctx, n, members, told, due)
 	if !review.putOff(n, told, due) {
 		w.flush(n, review, members, told)
@@ -394,6 +326,9 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	}
 	if n.Reason == notify.ReasonFirstNotification {
 		n.Thread = nil
+	}
+	if len(n.before.Firing) == 0 && n.before.Failure == nil { // An incident that may be open keeps its key.
+		r.TenantInKey = !w.planner.WritesV11
 	}
 	r.NotifiedAt = w.now
 	r.UnconfirmedRevision = 0

@@ -19,7 +19,7 @@ func Trial(root *amconfig.Route, r *amconfig.Receiver, in *amconfig.Integration,
 		StartsAt:    now, ReceivedAt: now,
 	}
 	route := &amconfig.Route{Key: "test-" + strconv.FormatInt(now, 10), Receiver: r}
-	route.GroupByAll, route.Labels = true, root.Labels
+	route.GroupByAll, route.Labels, route.GroupInterval = true, root.Labels, root.GroupInterval
 	return &Notification{
 		Group: &Group{Route: route, sample: alert.Labels}, Integration: in, Firing: []*Alert{{Alert: alert}},
 		Reason: notify.ReasonFirstNotification, before: &pagerstate.Record{}, after: &pagerstate.Record{},

@@ -49,6 +49,8 @@ type Planner struct {
 	AlertBytes int64
 	// Unproven is how far ahead the time may be. Silences are kept that much longer.
 	Unproven int64
+	// WritesV11 keeps the records to what that cluster version has.
+	WritesV11 bool
 
 	config *amconfig.Config
 	// configuredAt is when the revision was made.
@@ -133,9 +135,6 @@ type Group struct {
 
 // Labels returns those by which the group is known. They are not kept, because hundreds of groups can have the same long ones.
 func (g *Group) Labels() model.Labels { return appendGroupLabels(nil, g.Route, g.sample) }
-
-// Key is Alertmanager's name for the group, by which PagerDuty and Opsgenie know an incident.
-func (g *Group) Key() string { return g.Route.Key + ":" + LabelSet(g.Labels()).String() }
 
 // recordKeys yields the group's integrations, each with the key of its record in the notification log.
 func (g *Group) recordKeys(yield func(*amconfig.Integration, uint64) bool) {

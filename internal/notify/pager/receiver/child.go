@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/url"
 	"runtime"
@@ -99,10 +98,7 @@ func accept(posted []byte, previous amconfig.Document) (Accepted, error) {
 	if err := tryOut(c); err != nil {
 		return Accepted{}, errors.New(c.Secrets.Hide(err.Error()))
 	}
-	return Accepted{
-		Encoded: d.Encode(), ParsedBytes: parsedBytes + c.Root.SharedRecordBytes(),
-		UnmatchedTemplates: c.UnmatchedTemplates,
-	}, nil
+	return Accepted{Encoded: d.Encode(), ParsedBytes: parsedBytes + c.Root.SharedRecordBytes(), Flaw: c.Secrets.Hide(flawOf(c))}, nil
 }
 
 // liveBytes measures the memory of a document once it is parsed.
@@ -148,25 +144,12 @@ func tryOut(c *amconfig.Config) error {
 					continue
 				}
 				tried[text] = true
-				_, err := templates.ExecuteTextString(text, data)
-				if err := blameConfiguration(err, c); err != nil {
+				// A template that parses may have failed only for a label that the made-up alert lacks.
+				if _, err := templates.ExecuteTextString(text, data); err != nil && !errors.As(err, new(texttemplate.ExecError)) {
 					return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
 				}
 			}
 		}
-	}
-	return nil
-}
-
-// blameConfiguration returns a template's error if no alert would fare better: the template does not parse, or the
-// tenant has forgotten to send its file. Any other error may be for a label that the made-up alert lacks.
-func blameConfiguration(err error, c *amconfig.Config) error {
-	switch {
-	case !errors.As(err, new(texttemplate.ExecError)):
-		return err
-	case c.UnmatchedTemplates != "" && strings.HasSuffix(err.Error(), " not defined"):
-		return fmt.Errorf("%w: nothing in template_files matches %q, and the server's files are never read",
-			err, c.UnmatchedTemplates)
 	}
 	return nil
 }
@@ -189,9 +172,9 @@ func parseTemplates(c *amconfig.Config, externalURL string) (*template.Template,
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Templates)) {
-		if err := templates.Parse(strings.NewReader(c.Templates[name])); err != nil {
-			return nil, fmt.Errorf("template_files: %s: %w", name, err)
+	for _, file := range c.Templates {
+		if err := templates.Parse(strings.NewReader(file.Text)); err != nil {
+			return nil, fmt.Errorf("template_files: %s: %w", file.Name, err)
 		}
 	}
 	templates.ExternalURL, err = url.Parse(externalURL)
@@ -232,7 +215,7 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 	template.MarkRouteLabelsRendered(data)
 	for i, text := range in.Templates {
 		otherwise, exact := in.Exact[i]
-		if c.Stopped != "" && !exact {
+		if c.Stopped != "" && !exact && !in.IsAddress(i) {
 			text = fmt.Sprintf("{{ %q }}", c.Stopped)
 		}
 		data := c.dataFor(text, templates, data)

@@ -10,6 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/outbound"
 )
 
 const (
@@ -18,6 +21,9 @@ const (
 	// Each byte beyond usualAnswerBytes is charged headerFactor, which is what short headers take once they are in a map.
 	usualAnswerBytes, headerFactor = 8 << 10, 16
 )
+
+// ErrWithdrawn is the error of an attempt that Message.MaySend has stopped.
+var ErrWithdrawn = errors.New("this node may no longer notify")
 
 var (
 	errPrivate = errors.New("its address is private, and an administrator has not set receivers_may_be_private for this tenant")
@@ -59,6 +65,8 @@ type firewall struct {
 	ctx          context.Context
 	allowPrivate bool
 	take         func(bytes int64) bool
+	maySend      func() bool
+	began        time.Time
 	read         atomic.Int64
 
 	mu      sync.Mutex
@@ -66,12 +74,13 @@ type firewall struct {
 }
 
 func (f *firewall) dial(_ context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: func(_, resolved string, _ syscall.RawConn) error {
+	dialer := outbound.Dialer()
+	dialer.Control = func(_, resolved string, _ syscall.RawConn) error {
 		if to, err := netip.ParseAddrPort(resolved); err != nil || !(f.allowPrivate || isPublic(to.Addr())) {
 			return errPrivate
 		}
 		return nil
-	}}
+	}
 	conn, err := dialer.DialContext(f.ctx, network, address)
 	if err != nil {
 		f.note(withoutAddresses(err))
@@ -124,6 +133,15 @@ func (c limitedConn) Read(p []byte) (int, error) {
 		c.firewall.note(failed.Err)
 	}
 	return n, err
+}
+
+func (c limitedConn) Write(p []byte) (int, error) {
+	if c.firewall.maySend != nil && !c.firewall.maySend() {
+		c.firewall.note(ErrWithdrawn)
+		c.Conn.Close()
+		return 0, ErrWithdrawn
+	}
+	return c.Conn.Write(p)
 }
 
 // tunnel connects to an address, and returns a port on the loopback interface whose first caller is joined to that connection.

@@ -15,18 +15,15 @@ package receiver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	htmltemplate "html/template"
 	"log/slog"
 	"maps"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	texttemplate "text/template"
 	"time"
 
@@ -48,8 +45,6 @@ import (
 )
 
 const (
-	// AttemptTimeout bounds one attempt, with all its requests.
-	AttemptTimeout = 15 * time.Second
 	// attemptBytes is about the memory of an attempt that waits for its answer, apart from its message.
 	attemptBytes = 64 << 10
 	// These are the keys under which the Slack integration keeps its message.
@@ -65,6 +60,8 @@ type Message struct {
 	Stored []byte
 	// ExternalURL is what templates know by that name.
 	ExternalURL string
+	// MaySend, if it is set, is asked before anything is sent, since an attempt may outlast the right to make it.
+	MaySend func() bool
 }
 
 // content is what an integration is given, in a form that can be sent to a sandbox.
@@ -99,7 +96,7 @@ func (m Message) alertBytes() (bytes int64) {
 func (m Message) content() content {
 	route := m.Group.Route
 	c := content{
-		Receiver: route.Receiver.Name, Integration: m.Integration.Name, GroupKey: m.Group.Key(), ExternalURL: m.ExternalURL,
+		Receiver: route.Receiver.Name, Integration: m.Integration.Name, GroupKey: m.GroupKey(m.Tenant), ExternalURL: m.ExternalURL,
 		GroupLabels: plan.LabelSet(m.Group.Labels()), RouteLabels: route.Labels, Reason: m.Reason, Bytes: m.alertBytes(),
 	}
 	add := func(a *plan.Alert, endsAt time.Time) {
@@ -142,6 +139,23 @@ type Expanded struct {
 	expansion expansion
 }
 
+// AddressedAs is for a shorter form of a message. That lacks some of what the templates may choose an address or
+// a severity by, so it takes those from the whole message.
+func (e Expanded) AddressedAs(whole Expanded) Expanded {
+	in := e.message.Integration
+	e.expansion.Text, e.expansion.HTML = slices.Clone(e.expansion.Text), slices.Clone(e.expansion.HTML)
+	for i := range e.expansion.Text {
+		if hasFailed := whole.expansion.Error != "" && whole.expansion.Text[i] == in.Exact[i]; hasFailed || !in.IsAddress(i) {
+			continue
+		}
+		e.expansion.Text[i] = whole.expansion.Text[i]
+		if i < min(len(e.expansion.HTML), len(whole.expansion.HTML)) {
+			e.expansion.HTML[i] = whole.expansion.HTML[i]
+		}
+	}
+	return e
+}
+
 // Bytes estimates the memory that Send takes.
 func (e Expanded) Bytes() int64 { return attemptBytes + e.expansion.Bytes }
 
@@ -159,14 +173,14 @@ type Receipt struct {
 // Send makes one attempt.
 // take is asked for the memory of a long answer, possibly from several goroutines, and even after Send has returned.
 func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes int64) bool) (Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, e.message.Timeout())
 	defer cancel()
 	store := nflog.NewStore(nil)
 	if thread := e.message.Thread; thread != nil {
 		store.SetStr(slackChannel, thread.Channel)
 		store.SetStr(slackTimestamp, thread.Timestamp)
 	}
-	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take}
+	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take, maySend: e.message.MaySend, began: time.Now()}
 	answers := &answerReader{anyRedirect: e.message.Integration.SetsRedirects}
 	settings, err := throughTunnel(withID(e.message.Integration.Settings, e.message.ID(e.message.Tenant)), f)
 	settings, expansion, cut := fitTelegram(settings, e.expansion)
@@ -284,46 +298,3 @@ func build(settings config.Receiver, externalURL string, e expansion, log slog.H
 }
 
 func validText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
-
-var (
-	// badStatus finds the status in an integration's error. What follows is the answer's body, which may echo the request.
-	badStatus = regexp.MustCompile(`(?:status code|cannot fetch token):? (\d{3})|^telegram: .* \((\d{3})\)$`)
-	// slackCode finds a word of Slack's, such as channel_not_found.
-	slackCode = regexp.MustCompile(`from Slack: [a-z_]{1,40}$`)
-	// refusedMail does the same for SMTP.
-	refusedMail = regexp.MustCompile(`^[\w *.:]+: \d{3}\b`)
-)
-
-// A refusal is a failure that another message might not meet.
-type refusal struct{ error }
-
-func (refusal) Is(target error) bool { return target == plan.ErrRefused }
-
-// explain words a failure for the tenant.
-func (e Expanded) explain(ctx context.Context, err error, f *firewall) error {
-	connection := f.lastFailure()
-	status := badStatus.FindStringSubmatch(err.Error())
-	mail := refusedMail.FindString(err.Error())
-	switch {
-	case status != nil:
-		code, _ := strconv.Atoi(status[1] + status[2]) // It is three digits.
-		err := fmt.Errorf("the receiver answered %d %s", code, http.StatusText(code))
-		if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
-			return err
-		}
-		return refusal{err}
-	case mail != "":
-		return refusal{fmt.Errorf("the mail server refused: %s", mail)}
-	case ctx.Err() != nil:
-		return fmt.Errorf("the receiver did not answer within %v", AttemptTimeout)
-	case errors.Is(connection, syscall.ECONNRESET):
-		return refusal{errors.New("the receiver hung up")}
-	case connection != nil:
-		return fmt.Errorf("cannot reach the receiver: %w", connection)
-	case slackCode.MatchString(err.Error()):
-		return refusal{errors.New("an error " + e.message.Config.Secrets.Hide(slackCode.FindString(err.Error())))}
-	case f.read.Load() > 0 && e.message.Integration.Kind != "email" && !errors.As(err, new(*url.Error)):
-		return refusal{errors.New("the receiver's answer does not say that it took the notification")}
-	}
-	return refusal{errors.New(validText(e.message.Config.Secrets.Hide(err.Error())))}
-}

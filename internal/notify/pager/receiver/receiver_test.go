@@ -133,7 +133,7 @@ func TestEachIntegrationSendsWhatItsServiceExpects(t *testing.T) {
 	s := newSandbox(t)
 	url, requests := startService(t)
 	for integration, want := range map[string][]string{
-		`webhook_configs: [{url: "URL/{{ .Status }}"}]`:                                      {"/firing ", `"groupKey":"{}:{}"`, `"who":"db-firing"`, `"externalURL":"http://tidemark"`},
+		`webhook_configs: [{url: "URL/{{ .Status }}"}]`:                                      {"/firing ", `"groupKey":"{tenant=\"t\"}/{}:{}"`, `"who":"db-firing"`, `"externalURL":"http://tidemark"`},
 		`webhook_configs: [{url: "URL", payload: {"{{ .Status }}": ["{{ len .Alerts }}"]}}]`: {`{"firing":[1]}`},
 		`pagerduty_configs: [{url: "URL/pd", routing_key: key}]`:                             {"/pd ", `"routing_key":"key"`, `"event_action":"trigger"`, `"summary":"[FIRING:1]  (Down`, "{{ 6 }}"},
 		`opsgenie_configs: [{api_url: "URL", api_key: key}]`:                                 {"/v2/alerts GenieKey key", `"message":"[FIRING:1]`},

@@ -67,8 +67,9 @@ type Accepted struct {
 	Encoded []byte
 	// ParsedBytes is its memory once it is parsed, and that of the records for which its pager always has room.
 	ParsedBytes int64
-	// UnmatchedTemplates is as in amconfig.Config.
-	UnmatchedTemplates string
+	// Flaw, if there is one, says why some notification would lack a template, or might get the wrong one. Only a
+	// configuration that was in use before may be stored with it.
+	Flaw string
 }
 
 // Accept checks a posted document. stored is what the catalog has now, or nil.
@@ -97,6 +98,9 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 		m.Notification = m.Abridged(abridgedAlerts)
 		a, err = s.ask(ctx, flow, makeRequest)
 		a.Expansion.Error = fmt.Sprintf("%s, so they were shown only %d alerts", invalid.Reason, abridgedAlerts)
+		if err == nil && len(m.Integration.Exact) > 0 {
+			a.Expansion = s.addressedToAll(ctx, flow, Expanded{e.message, a.Expansion}).expansion
+		}
 	}
 	if invalid, ok := errors.AsType[*Invalid](err); ok && len(m.Integration.Exact) > 0 {
 		// Nor must a body that cannot be expanded at all.
@@ -120,6 +124,19 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 	a.Expansion.Bytes = max(a.Expansion.Bytes, e.expansion.Bytes)
 	e.expansion = a.Expansion
 	return e, err
+}
+
+// addressedToAll gives an abridged message the addresses that all its alerts make, if those alone can be expanded.
+func (s *Sandbox) addressedToAll(ctx context.Context, flow scheduler.Flow, abridged Expanded) Expanded {
+	a, err := s.ask(ctx, flow, func() request {
+		c := abridged.message.content()
+		c.Stopped = "not needed"
+		return request{Stored: abridged.message.Stored, Content: &c}
+	})
+	if err != nil {
+		return abridged
+	}
+	return abridged.AddressedAs(Expanded{expansion: a.Expansion})
 }
 
 // ask makes its request only once a child is free, so that work which waits takes no memory.

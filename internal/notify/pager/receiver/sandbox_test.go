@@ -38,14 +38,15 @@ func TestAGroupThatIsTooLargeForItsBodyKeepsItsAddress(t *testing.T) {
 
 func TestAPatternWithoutTemplateFilesIsRefusedOnlyIfATemplateIsMissing(t *testing.T) {
 	s := newSandbox(t)
-	accept := func(title string) error {
+	accept := func(title string) string {
 		posted, err := amconfig.Document{Config: strings.ReplaceAll(`{route: {receiver: a}, templates: [/etc/am/*.tmpl],
 			receivers: [{name: a, slack_configs: [{api_url: "http://127.0.0.1:1", title: '{{ template "TITLE" . }}'}]}]}`,
 			"TITLE", title)}.YAML()
 		require.NoError(t, err)
-		_, err = s.Accept(t.Context(), "t", posted, nil)
-		return err
+		accepted, err := s.Accept(t.Context(), "t", posted, nil)
+		require.NoError(t, err)
+		return accepted.Flaw
 	}
-	require.NoError(t, accept("slack.default.title"))
-	require.ErrorContains(t, accept("ours"), `"ours" not defined: nothing in template_files matches "/etc/am/*.tmpl"`)
+	require.Empty(t, accept("slack.default.title"))
+	require.Contains(t, accept("ours"), `"ours" not defined: nothing in template_files matches "/etc/am/*.tmpl"`)
 }

@@ -457,8 +457,10 @@ type Record struct {
 	// the latest, and otherwise 0.
 	UnconfirmedRevision uint64 `protobuf:"varint,30,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
 	// The latest received_at of a spell that a flush has seen. This and the rest are from cluster version 10.
-	SeenThrough   int64      `protobuf:"varint,31,opt,name=seen_through,json=seenThrough,proto3" json:"seen_through,omitempty"`
-	LeftOut       []*LeftOut `protobuf:"bytes,32,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	SeenThrough int64      `protobuf:"varint,31,opt,name=seen_through,json=seenThrough,proto3" json:"seen_through,omitempty"`
+	LeftOut     []*LeftOut `protobuf:"bytes,32,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The receiver knows the group by a key that names the tenant. From cluster version 12.
+	TenantInKey   bool `protobuf:"varint,33,opt,name=tenant_in_key,json=tenantInKey,proto3" json:"tenant_in_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *Record) GetLeftOut() []*LeftOut {
 	return nil
 }
 
+func (x *Record) GetTenantInKey() bool {
+	if x != nil {
+		return x.TenantInKey
+	}
+	return false
+}
+
 // A LeftOut is a rule's alert that flushes have not told of, and that may yet page even if it is over.
 type LeftOut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +747,9 @@ type Failure struct {
 	// The alerts whose first page was in the last attempt, or was owed by then. From cluster version 10.
 	Untold []uint64 `protobuf:"fixed64,5,rep,packed,name=untold,proto3" json:"untold,omitempty"`
 	// When the last attempt's alerts were listed, which is before it began. From cluster version 11.
-	ListedAt      int64 `protobuf:"varint,6,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	ListedAt int64 `protobuf:"varint,6,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	// How many of the latest attempts in a row got no answer. From cluster version 12.
+	Unanswered    uint32 `protobuf:"varint,7,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +822,13 @@ func (x *Failure) GetUntold() []uint64 {
 func (x *Failure) GetListedAt() int64 {
 	if x != nil {
 		return x.ListedAt
+	}
+	return 0
+}
+
+func (x *Failure) GetUnanswered() uint32 {
+	if x != nil {
+		return x.Unanswered
 	}
 	return 0
 }
@@ -1283,7 +1301,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
 	"\x05regex\x18\x03 \x01(\bR\x05regex\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xb6\x04\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xda\x04\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1303,7 +1321,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x06guests\x18\r \x03(\x06R\x06guests\x121\n" +
 	"\x14unconfirmed_revision\x18\x1e \x01(\x04R\x13unconfirmedRevision\x12!\n" +
 	"\fseen_through\x18\x1f \x01(\x03R\vseenThrough\x127\n" +
-	"\bleft_out\x18  \x03(\v2\x1c.tidemark.pagerstate.LeftOutR\aleftOut\"a\n" +
+	"\bleft_out\x18  \x03(\v2\x1c.tidemark.pagerstate.LeftOutR\aleftOut\x12\"\n" +
+	"\rtenant_in_key\x18! \x01(\bR\vtenantInKey\"a\n" +
 	"\aLeftOut\x12\x14\n" +
 	"\x05alert\x18\x01 \x01(\x06R\x05alert\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x12\n" +
@@ -1311,14 +1330,17 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\aawaited\x18\x04 \x01(\bR\aawaited\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"\xa9\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"\xc9\x01\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x16\n" +
 	"\x06untold\x18\x05 \x03(\x06R\x06untold\x12\x1b\n" +
-	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\"\xa7\x04\n" +
+	"\tlisted_at\x18\x06 \x01(\x03R\blistedAt\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\a \x01(\rR\n" +
+	"unanswered\"\xa7\x04\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
