@@ -64,9 +64,10 @@ const chargeSeriesEvery = time.Second
 
 // chargeSeries keeps the budget told of that. It is apart from measuring the memory, which must not wait for a shard's lock.
 func (n *node) chargeSeries(store *shard.Store) {
+	n.store = store
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		for clock.Poll(ctx, chargeSeriesEvery) {
-			n.budget.SetOwed(store.Owed())
+			n.chargeOwed()
 			store.KeepSpare(!n.budget.NeedsHoldings())
 			if n.budget.NeedsHoldings() {
 				n.budget.SetHoldings(store.Holdings())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,13 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
-
-func (l *Limiter) overlaps(span tenant.Span) bool { return Overlaps(span, l.clock.Now()) }
-
-// Overlaps reports whether the partitions of the span before may still have series that have moved.
-func Overlaps(span tenant.Span, now time.Time) bool {
-	return now.Sub(time.UnixMilli(span.From)) > -time.Minute && (span.Settled == 0 || now.Sub(time.UnixMilli(span.Settled)) < reshardOverlap)
-}
 
 // otherHomes returns the partitions in which a series may be active, apart from the one that its points are for.
 // All its points must be for one partition.
@@ -36,7 +28,7 @@ func (l *Limiter) otherHomes(layout tenant.Layout, s *model.Series) (homes []mod
 	}
 	for i, span := range layout.Spans {
 		p := layout.Route(s.ID, span.From)
-		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].From || l.overlaps(layout.Spans[i+1])
+		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].From || layout.Spans[i+1].Overlaps(l.clock.Now())
 		if inUse && p != layout.Route(s.ID, at) && !slices.Contains(homes, p) {
 			homes = append(homes, p)
 		}
@@ -51,6 +43,13 @@ type question struct {
 	ids       []byte
 	// answered says that the leader has answered.
 	answered bool
+}
+
+// Moved is nonzero at the positions of the series that are known to be active in another of the tenant's partitions.
+func (l *Limiter) Moved(ctx context.Context, t *tenant.Tenant, fresh []model.Series) []byte {
+	moved := make([]byte, len(fresh))
+	l.allowMoved(ctx, t, fresh, moved)
+	return moved
 }
 
 // allowMoved allows those of the refused series that are active in another of the tenant's partitions. It reports
