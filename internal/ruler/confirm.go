@@ -32,7 +32,10 @@ func (s *step) confirmation() rules.Confirmation {
 	if released := s.owner.Outlook(s.tenant).ReleasedAt; released <= s.outlook.Limit+c.Lateness+farAhead.Milliseconds() {
 		c.Through = max(c.Through, released)
 	}
-	c.Dependences = s.dependences()
+	if s.work.selectorsOf != s.work.group {
+		s.work.selectorsOf, s.work.selectors = s.work.group, rules.Selectors{}
+	}
+	c.Dependences, c.Selectors = s.dependences(), &s.work.selectors
 	return c
 }
 
@@ -48,7 +51,7 @@ func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, ca
 	latest := state.Next + (s.outlook.Tenant-1-s.wait()-state.Next)/interval*interval
 	w := &s.work.confirm
 	*w = confirmWait{window: state.Next, inputsWritten: s.inputsWritten(ctx, state, latest), wait: waitf(WaitConfirmation, "%v", cause), cause: cause}
-	w.wait.Remedy = "The alert goes on once the points have come, or have been missing for " +
+	w.wait.Remedy = "The rule goes on once the points have come, or have been missing for " +
 		s.tenant.Settings.Confirm().Round(time.Second).String() + ". The tenant's confirm_seconds sets that."
 	if s.work.early.due(&s.outlook, s.cfg.Clock.Mono()) || w.inputsWritten != before {
 		s.evaluateEarly(ctx, state)

@@ -175,6 +175,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	if err != nil {
 		return nil, nil, err
 	}
+	if len(answer.Unreadable) > 0 && q.Outlook.AsksForOverdue() {
+		return nil, nil, rules.ErrUnreadable
+	}
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}

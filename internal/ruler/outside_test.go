@@ -123,7 +123,11 @@ func (w *world) AdmitRules(ctx context.Context, _ string, class scheduler.Class)
 
 // EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.
 func (w *world) EvaluateBatch(ctx context.Context, _ string, requests []query.Request, o query.Options) []*query.Answer {
-	w.queries.Add(1)
+	if o.Outlook.AsksForOverdue() {
+		w.confirming.Add(1)
+	} else {
+		w.queries.Add(1)
+	}
 	if allowance := w.earlyAllowance.Load(); allowance != nil && o.Outlook.AsksForLagging() {
 		_ = allowance.Wait(ctx) // The answers fail if ctx has ended.
 	}
@@ -200,6 +204,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		return nil, budget.Exceeded("max_query_series", "too many")
 	case (w.fails("block") || w.fails("bucket")) && strings.Contains(r.Expr.String(), "[1w]"):
 		return &query.Answer{Coverage: query.Coverage{Missing: []model.Partition{1}, Unreadable: []model.Partition{1}, Lost: w.fails("block")}}, nil
+	case w.fails("gap checks") && o.Outlook.AsksForOverdue():
+		return nil, budget.Exceeded("memory", "too much")
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
 	}

@@ -64,6 +64,9 @@ type work struct {
 	awaiting    awaiting
 	unstarted   rules.Unstarted
 	dependences *rules.Dependences
+	// selectors are those of the rules of the group selectorsOf.
+	selectors   rules.Selectors
+	selectorsOf *rules.Group
 	// samplingsDue is the window in which to call noteSamplings for all rules.
 	samplingsDue int64
 
@@ -325,7 +328,15 @@ func (s *step) options(ctx context.Context, purpose string, o *watermark.Outlook
 
 // QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.
 func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
-	return s.queryBatch(ctx, "batch", requests, o)
+	if !o.AsksForOverdue() {
+		return s.queryBatch(ctx, "batch", requests, o)
+	}
+	defer func(began time.Duration) {
+		s.askedForGaps += s.cfg.Clock.Mono() - began
+		s.view = nil // The next query must see each point that this one has.
+	}(s.cfg.Clock.Mono())
+	s.metrics.gapChecks.Add(float64(len(requests)))
+	return s.queryBatch(ctx, "confirmation of a batch", requests, o)
 }
 
 func (s *step) queryBatch(ctx context.Context, purpose string, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
@@ -350,7 +361,7 @@ func (s *step) queryBatch(ctx context.Context, purpose string, requests []query.
 			answers[places[i]] = a
 		}
 		s.noteRecovery(a)
-		if a != nil && o != nil {
+		if a != nil && o.AsksForLagging() {
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}
@@ -411,7 +422,7 @@ const (
 	WaitWatermark    = "watermark"    // more data may be on its way
 	WaitDependency   = "dependency"   // for another group's recording rules or ALERTS
 	WaitOwed         = "owed"         // a rule lacks room, is set aside or needs a lost block
-	WaitConfirmation = "confirmation" // an alert would start or end for lack of points that may yet come
+	WaitConfirmation = "confirmation" // a rule lacks points that may yet come
 	WaitQuery        = "query"        // a query was refused or incomplete
 	WaitWrite        = "write"        // the group's output was not acknowledged
 	WaitLog          = "log"          // the owner partition takes no entries

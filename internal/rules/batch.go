@@ -17,6 +17,7 @@ import (
 type Batch struct {
 	last    int64
 	results map[*Rule]*result
+	gaps    gapFindings
 }
 
 // NewBatch returns an empty Batch for a group's windows, up to the last. All of those
@@ -34,6 +35,12 @@ type result struct {
 	first   int64
 	windows []promql.Vector
 	lagging []query.LaggingSeries
+	// readAfter is how many answers about gaps the batch had when it was read.
+	readAfter int
+}
+
+func (r *result) isEmpty() bool {
+	return !slices.ContainsFunc(r.windows, func(v promql.Vector) bool { return len(v) > 0 })
 }
 
 // fill queries the spans together. With an outlook, their results list lagging series.
@@ -57,7 +64,7 @@ func (b *Batch) fill(ctx context.Context, store Store, g *Group, spans []span, o
 			continue
 		}
 		s := spans[i]
-		found := &result{first: s.first, lagging: a.Lagging}
+		found := &result{first: s.first, lagging: a.Lagging, readAfter: b.gaps.count()}
 		if matrix, ok := a.Value.(promql.Matrix); ok && requests[i].Step > 0 {
 			found.windows = byWindow(matrix, s.first, s.last, g.Interval.Milliseconds())
 		} else if vector, ok := a.Value.(promql.Vector); ok {

@@ -104,6 +104,8 @@ type ruleProgress struct {
 	unconfirmed int64
 	// waitsAtNext says that one of those alerts waits in the group's next window.
 	waitsAtNext bool
+	// hasAsked says that the last replay needed the rule's gaps, as the next is then likely to.
+	hasAsked bool
 }
 
 // Unconfirmed returns the earliest Unconfirmed.Due that the last passes have met, or 0.

@@ -30,6 +30,8 @@ type EarlyStatus struct {
 	wait, interval int64
 	// inevitableAt has the latest window in which the complete series alone keep each undecided alert firing.
 	inevitableAt map[string]int64
+	// uncertain has the first window of each alert that waits for more than the watermarks of its series.
+	uncertain map[string]int64
 }
 
 // Undecided returns the time from which the rule's windows may yet end one of its alerts, or 0 if it has not been evaluated early.
@@ -38,6 +40,9 @@ func (s EarlyStatus) Undecided(alert model.Labels) int64 {
 		return 0
 	}
 	mark := s.marks.of(alert) - s.wait
+	if window, ok := s.uncertain[string(alert)]; ok {
+		mark = min(mark, window)
+	}
 	if mark > s.Through {
 		return s.Through + s.interval
 	}

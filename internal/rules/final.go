@@ -50,7 +50,9 @@ func trendOf(expr parser.Expr) trend {
 	switch n := withoutParentheses(expr).(type) {
 	case *parser.AggregateExpr:
 		inner := trendOf(n.Expr)
-		if n.Op == parser.SUM || (n.Op == parser.MAX && inner != neverRises) || (n.Op == parser.MIN && inner == neverRises) {
+		// A series that has no point yet adds a term, which can be negative.
+		isSumOfPositives := n.Op == parser.SUM && (inner == staysPositive || isTally(n.Expr))
+		if isSumOfPositives || (n.Op == parser.MAX && inner != neverRises) || (n.Op == parser.MIN && inner == neverRises) {
 			return inner
 		}
 	case *parser.Call:

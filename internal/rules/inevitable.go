@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // An inevitability finds, during one replay, the alerts that are not decided but that no late point can undo.
@@ -124,7 +125,11 @@ func (n *inevitability) queryComplete(ctx context.Context, first, last int64) er
 	interval := n.Group.Interval.Milliseconds()
 	isShort := func(d query.LaggingSeries) bool { return d.Watermark <= last+n.Wait }
 	n.exact = n.marks.withoutHarmless(nil)
-	if !slices.ContainsFunc(n.arrived.lagging, isShort) {
+	young, err := n.confirmer.awaitAny(ctx, watermark.Span{From: first, To: last})
+	if err != nil {
+		return err
+	}
+	if young == nil && !slices.ContainsFunc(n.arrived.lagging, isShort) {
 		from, to := (first-n.arrived.first)/interval, (last-n.arrived.first)/interval
 		n.complete = &result{first: first, windows: n.arrived.windows[from : to+1]}
 		return nil
@@ -132,7 +137,9 @@ func (n *inevitability) queryComplete(ctx context.Context, first, last int64) er
 	// The series are checked from the tenant's watermark on, and not from the base, since a range may reach back to an
 	// old hole. A series whose siblings are awaited is complete itself.
 	outlook := *n.outlook
-	outlook.Troubles = n.Outlook.Troubles
+	if outlook.Troubles = n.Outlook.Troubles; young != nil {
+		outlook = n.Confirmation.withYoungGaps(outlook)
+	}
 	matrix, lagging, err := n.store.QueryRange(ctx, RangeQuery{
 		Expr: n.rule.Expr, First: first, Last: last, Step: interval, Outlook: &outlook, CompleteBeyond: last + n.Wait,
 	})

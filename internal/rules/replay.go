@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -59,6 +60,9 @@ type replay struct {
 	doubtful int64
 	// lingering has the window of each alert's first transition that is not certain.
 	lingering map[string]int64
+	// unconfirmed has the first window in which a young gap can reach each output, as far as the confirmer has been asked.
+	unconfirmed map[string]int64
+	confirmer   *confirmer
 	// inevitableAt is the firesAt of the replay's inevitability.
 	inevitableAt map[string]int64
 	// reached has the alerts and the lingering ones after the last window.
@@ -88,6 +92,7 @@ func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
 	}
 	own := e.sinceBase()
 	var spans []span
+	var askers []*confirmer
 	for _, r := range replays {
 		s := r.span()
 		o := r.sinceBase()
@@ -96,8 +101,12 @@ func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
 		if !r.batched && s.first <= s.last && same {
 			r.batched = true
 			spans = append(spans, s)
+			if r.isSureToAsk() {
+				askers = append(askers, r.newConfirmer(s.last))
+			}
 		}
 	}
+	askTogether(ctx, askers)
 	return e.batch.fill(ctx, e.store, e.Group, spans, own)
 }
 
@@ -172,8 +181,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	if s.last < s.first {
 		return nil
 	}
-	e.failed = map[int64]bool{}
-	found, err := e.queryAround(ctx, s, new(maxQueriesAround))
+	found, err := e.queryConfirmed(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -218,7 +226,7 @@ func (e *replay) fromBase(ctx context.Context) error {
 	}
 	if err == nil {
 		e.progress.status = earlyStatusOf(evaluated, e.Wait, lagging)
-		e.progress.status.inevitableAt = e.inevitableAt
+		e.progress.status.inevitableAt, e.progress.status.uncertain = e.inevitableAt, e.uncertain()
 		e.progress.status.marks, e.progress.status.wait, e.progress.status.interval = new(e.marks), e.Wait, e.Group.Interval.Milliseconds()
 	}
 	if err == nil && len(next.lagging)+len(next.vouching) <= maxEarlyItems {
@@ -234,7 +242,20 @@ func (e *replay) window(i int) int64 { return e.base.next + int64(i)*e.Group.Int
 
 // decided reports whether an output is what it would be with all the data, in this window and in all before it.
 func (e *replay) decided(output model.Labels, window int64) bool {
-	return window+e.Wait < e.marks.of(output)
+	since := e.unconfirmed[string(output)]
+	return (since == 0 || window < since) && window+e.Wait < e.marks.of(output)
+}
+
+// uncertain returns the first window of each alert that the group may yet judge otherwise, for another reason than its watermark.
+func (e *replay) uncertain() map[string]int64 {
+	if e.rule.Recording {
+		return nil
+	}
+	first := maps.Clone(e.lingering)
+	for key, window := range e.unconfirmed {
+		first[key] = min(cmp.Or(first[key], window), window)
+	}
+	return first
 }
 
 // certain is decided for a transition. Call it in the order of the windows.
@@ -279,8 +300,6 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
 	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, at: e.Outlook.Tenant, early: committed.Early}
-	confirmer := e.Confirmation.confirmer(e.store, e.State.GroupID(), e.rule, e.window(len(arrived.windows)-1))
-	confirmer.outlook, confirmer.written = e.sinceBase(), e.outlook.Recorded
 	for i, vector := range arrived.windows {
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
@@ -295,7 +314,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 		}
 		breaches, err := e.breaches(ctx, vector, e.window(i))
 		if err == nil {
-			breaches, err = e.confirm(ctx, confirmer, e.window(i), breaches, alerts)
+			breaches, err = e.confirm(ctx, e.window(i), breaches, alerts)
 		}
 		if err == nil {
 			breaches, err = holes.judge(ctx, e.window(i), breaches, alerts)
@@ -321,7 +340,7 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 		next.alerts, next.breachedSince = alerts, inevitable.since
 	}
 	e.reached = &base{next: e.window(len(arrived.windows)), alerts: alerts, lingering: e.lingering}
-	next.lingering = maps.Clone(e.lingering)
+	next.lingering = e.uncertain()
 	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
 	e.inevitableAt = inevitable.firesAt
 	e.progress.withheld = e.withheld(op.Transitions)
@@ -448,6 +467,10 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 			delete(outputs, string(ls))
 		}
 		for _, point := range out.batch() {
+			// Readers take a series for whole up to its last point, so a gap in any earlier window keeps it back too.
+			if _, err := e.awaits(ctx, watermark.Span{From: e.State.Next, To: out.at}, point.Labels); err != nil {
+				return err
+			}
 			if since := e.progress.leftOut[string(point.Labels)]; since != 0 {
 				e.progress.leftOut[string(point.Labels)] = max(since, out.at)
 			} else if e.decided(point.Labels, out.at) {

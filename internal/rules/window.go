@@ -103,6 +103,8 @@ type Window struct {
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
 	filled bool
+	// readAfter is as in a result, for the last that query has returned.
+	readAfter int
 
 	done          int
 	strikes       int
@@ -357,7 +359,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	}
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
-		vector, err := w.queryOrCorrect(ctx, store, r)
+		vector, err := w.confirmedRecords(ctx, store, r)
 		if err != nil {
 			return rulestate.Change{}, err
 		}
@@ -373,7 +375,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		return change, err
 	}
 	followed := withPending(before, w.Unstarted.pending(w.state, r))
-	breaches, over, err := w.breaches(ctx, store, r, followed)
+	breaches, over, err := w.confirmedBreaches(ctx, store, r, followed)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -392,15 +394,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	return change, nil
 }
 
-// breaches evaluates an alerting rule.
-func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule) (map[string]rulestate.Alert, overflow, error) {
-	vector, err := w.query(ctx, store, r)
-	if err != nil {
-		return nil, overflow{}, err
-	}
-	return w.confirmedBreaches(ctx, store, r, before, vector)
-}
-
 func (w *Window) breachesOf(
 	ctx context.Context, store Store, r *Rule, before rulestate.Rule, vector promql.Vector,
 ) (map[string]rulestate.Alert, overflow, error) {
@@ -415,13 +408,19 @@ func (w *Window) breachesOf(
 func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	if !w.filled && w.batch.results[r] == nil {
 		w.filled = true
-		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), nil); err != nil {
+		spans := w.missingSpans()
+		w.askForGapsFirst(ctx, store, spans)
+		if err := w.batch.fill(ctx, store, w.group, spans, nil); err != nil {
 			return nil, err
 		}
+	}
+	if found := w.batch.results[r]; found != nil {
+		w.readAfter = found.readAfter
 	}
 	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
 		return vector, nil
 	}
+	w.readAfter = w.batch.gaps.count()
 	return instant(ctx, store, r.Expr, w.state.Next)
 }
 

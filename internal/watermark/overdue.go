@@ -3,7 +3,7 @@ package watermark
 import "slices"
 
 // This file finds where a series lacks points by its own timestamps alone, whatever is known of its sender. Rules ask
-// for that before they let an alert start or end for lack of points.
+// for that before they record a window, or let an alert start, last or end in it.
 
 // A Gap is a stretch in which a series has missed a point, with no stale marker to explain it.
 type Gap struct {
@@ -14,10 +14,13 @@ type Gap struct {
 	Until int64
 	// Paced says that the series has enough points to show that it is sent again and again.
 	Paced bool
-	// Unsure says that the series has no rhythm by which a point would be missing yet. It is silent after its only point, or
-	// for no longer than it has been before. Due is then the latest that the next can be expected.
+	// Unsure says that the series is silent and has no rhythm, so that a point may be missing at any time after its last.
+	// Due is then the latest that the next can be expected.
 	Unsure bool
 }
+
+// FollowsOnlyPoint reports whether nothing at all is known of the series' rhythm.
+func (g Gap) FollowsOnlyPoint() bool { return !g.Paced && (g.Due == never || g.Due == g.After+1) }
 
 // AskForOverdue returns an outlook by which no series lags, for a reader who wants the gaps whose first point was due in a span,
 // and those that are unsure. Timestamps are read for so much longer than History before that.
@@ -53,8 +56,11 @@ func (o *Outlook) GapsOf(halves ...Evidence) (gaps []Gap) {
 			gaps = sharedGaps(gaps, e.missedPoints())
 		}
 	}
-	for i, g := range gaps {
-		gaps[i].Unsure = g.Unsure && g.Due > o.Overdue.To
+	for _, g := range gaps {
+		if g.Unsure && g.Due <= o.Overdue.To {
+			g.Unsure = false // From then on it has been silent for longer than ever.
+			gaps = append(gaps, g)
+		}
 	}
 	return slices.DeleteFunc(gaps, func(g Gap) bool {
 		return g.After > o.Overdue.To || g.Until < o.Overdue.From || g.Due < o.Overdue.From || (g.Due > o.Overdue.To && !g.Unsure)
@@ -117,3 +123,50 @@ func sharedGaps(first, second []Gap) (shared []Gap) {
 	}
 	return shared
 }
+
+// A resharding leaves a series in several partitions, and a node may have only the part before it, which seems to fall
+// silent. So the node that has the next part lists its first point as a *seam*: an unsure gap with no point before it.
+
+// SeamsOf returns the seams of a series, given the times at which its tenant was resharded.
+func (e Evidence) SeamsOf(reshardings []int64) (seams []Gap) {
+	for _, at := range reshardings {
+		if i, _ := slices.BinarySearch(e.Times, at); i < len(e.Times) && !e.Recorded {
+			seams = append(seams, Gap{Until: e.Times[i] - 1, Unsure: true})
+		}
+	}
+	return seams
+}
+
+// JoinParts takes the gaps and seams of all parts of one series, and returns the gaps of the whole.
+func JoinParts(parts []Gap) (gaps []Gap) {
+	isSeam := func(g Gap) bool { return g.After == 0 }
+	// stepAt has the step with which the series came to each seam.
+	stepAt := map[int64]int64{}
+	for _, g := range parts {
+		until := g.Until
+		for _, seam := range parts {
+			if isSeam(seam) && g.After <= seam.Until {
+				until = min(until, seam.Until)
+			}
+		}
+		step := g.Due - g.After
+		switch {
+		case isSeam(g):
+		case until == g.Until:
+			gaps = append(gaps, g)
+		case !g.Unsure && !g.FollowsOnlyPoint():
+			if stepAt[until+1], g.Until = step, until; until-g.After >= step*3/2 {
+				gaps = append(gaps, g)
+			}
+		}
+	}
+	for i, g := range gaps {
+		if step, known := stepAt[g.After]; known && g.FollowsOnlyPoint() {
+			gaps[i].Due, gaps[i].Unsure = g.After+step, false
+		}
+	}
+	return gaps
+}
+
+// ShowsRhythm reports whether a series has enough points for its gaps to be judged, so that no older ones need be read.
+func (e Evidence) ShowsRhythm() bool { return len(e.Times) >= leastPoints }

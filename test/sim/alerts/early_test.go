@@ -67,7 +67,7 @@ func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *waterm
 		for i := range set.Len() {
 			var d query.LaggingSeries
 			if o.AsksForOverdue() {
-				d.Gaps, err = scan.FindGaps(context.Background(), o, set, i, &samples)
+				d.Gaps, err = scan.FindGaps(context.Background(), o, t.widest.Layout, set, i, &samples)
 			} else {
 				d, err = scan.CheckSeries(context.Background(), o, set, i, &samples)
 			}
