@@ -214,34 +214,40 @@ func TestAnAlertOnRecordsIsNotJudgedByARuleThatDidNotMakeThem(t *testing.T) {
 }
 
 // The host's last value before it is cut off is a spike.
-func TestAnAlertWhoseSeriesAreAllSilentWaitsToo(t *testing.T) {
-	for expr, waits := range map[string]bool{"load > 5": true, "avg by (job) (load) > 4": false, `avg(load{host="a"}) > 5`: true} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newWorld(t, "http://a")
-			w.send(`load{host="a",job="j"} 0-95=1 95-100=9 100-400=1` + "\n" + `load{host="b",job="j"} 0-400=1`)
-			w.failUnseen(`load{host="a",job="j"}`, 100, 180, 180)
-			w.load(`{name: g, interval: 5s, rules: [{alert: High, expr: '`+expr+`', for: 30s}]}`, 0)
-			assert.Equal(t, waits, w.runTo(300) == "", expr)
-		})
+func TestTheLastValueBeforeAGapStartsNoAlert(t *testing.T) {
+	for _, expr := range []string{"load > 5", "avg by (job) (load) > 4", `avg(load{host="a"}) > 5`, `load{host="a"} - on (job) load{host="b"} > 5`} {
+		for deliveredAt, pages := range map[int]bool{180: false, 1000: true} {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a",job="j"} 0-95=1 95-100=9 100-400=1` + "\n" + `load{host="b",job="j"} 0-400=1`)
+				w.failUnseen(`load{host="a",job="j"}`, 100, deliveredAt, deliveredAt)
+				w.load(`{name: g, interval: 5s, rules: [{alert: High, expr: '`+expr+`', for: 30s}]}`, 0)
+				assert.Equal(t, pages, w.runTo(300) != "", "%s, delivered at %d s", expr, deliveredAt)
+			})
+		}
 	}
 }
 
-func TestARuleWhoseAlertsStayAsTheyAreAsksForNoGaps(t *testing.T) {
-	queriesWith := func(confirm *float64) (queries int64) {
+// There are 30 windows.
+func TestOnlyRulesWithAResultAskForGapsAndAllInOneQuery(t *testing.T) {
+	const quiet = `{alert: Higher, expr: load > 50}, {alert: Gone, expr: 'absent_over_time(load[20s])'}`
+	for rules, want := range map[string]int64{
+		quiet: 0,
+		quiet + `, {alert: Final, expr: 'max_over_time(load[1m]) > 5'}`:                                         0,
+		quiet + `, {alert: High, expr: load > 5}, {record: total, expr: sum(load)}, {record: all, expr: other}`: 30,
+	} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
-			w.tenant.Settings.ConfirmSeconds = confirm
-			w.send(`load{host="a"} 0-400=1` + "\n" + `load{host="b"} 0-400=9` + "\n" + `load{host="c"} 0-100=1 900-901=1`)
-			w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}, {alert: Gone, expr: 'absent_over_time(load[20s])'},
-				{record: total, expr: sum(load)}, {alert: Low, expr: total < 2}]}`, 0)
+			w.send(`load{host="a"} 0-400=1` + "\n" + `load{host="b"} 0-400=9` + "\n" + `other 0-400=1`)
+			w.load(`{name: g, interval: 10s, rules: [`+rules+`]}`, 0)
 			w.runTo(50)
-			before := w.queries.Load() + w.confirming.Load()
+			w.queries.Store(0)
+			w.confirming.Store(0)
 			assert.Empty(t, w.runTo(350))
-			queries = w.queries.Load() + w.confirming.Load() - before
+			assert.EqualValues(t, 30, w.queries.Load(), rules)
+			assert.Equal(t, want, w.confirming.Load(), rules)
 		})
-		return queries
 	}
-	assert.Equal(t, queriesWith(new(0.0)), queriesWith(nil))
 }
 
 func TestAGapDoesNotAgeWhileTidemarkIsOutOfReach(t *testing.T) {

@@ -195,7 +195,7 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		return nil, &crashguard.Error{Doubtful: true}
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
-	case w.fails("sandbox") && strings.Contains(r.Expr.String(), "costly"):
+	case w.fails("sandbox") && strings.Contains(r.Expr.String(), "costly") && !o.Outlook.AsksForOverdue(): // Counting series needs no sandbox.
 		time.Sleep(20 * time.Second)
 		return nil, query.ErrTooCostly
 	case w.fails("kernels") && strings.Contains(r.Expr.String(), "costly"):

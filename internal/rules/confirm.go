@@ -166,7 +166,7 @@ func (w *Window) askForGapsFirst(ctx context.Context, store Store, spans []span)
 	var askers []*confirmer
 	for _, s := range spans {
 		before := w.state.Rule(s.rule.Key)
-		if !s.rule.Recording && len(before.Alerts) == 0 {
+		if before.Error != "" || (!s.rule.Recording && len(before.Alerts) == 0) {
 			continue
 		}
 		c := w.confirmer(store, s.rule)

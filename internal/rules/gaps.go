@@ -223,6 +223,7 @@ func (c *confirmer) missedIn(read watermark.Span, in *gapInput, g watermark.Gap)
 		return 0, false // It is listed as unsure too.
 	case g.FollowsOnlyPoint() && in.isAggregated:
 		first = g.After + max(c.interval, commonStep).Milliseconds()
+		g.Due = first
 	case g.FollowsOnlyPoint(): // The first window that sees a new series goes by the point that it has.
 		first = g.After + c.interval.Milliseconds()
 	case g.Unsure:
