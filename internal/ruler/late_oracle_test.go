@@ -172,7 +172,11 @@ func pointsUntil(points string, until int) (kept []string) {
 		end := strings.LastIndex(line, "}") + 1
 		for _, p := range strings.Fields(line[end:]) {
 			var at int
-			if _, err := fmt.Sscanf(p, "%ds=", &at); err == nil && at < until {
+			var value float64
+			if n, _ := fmt.Sscanf(p, "%ds=%g", &at, &value); n == 2 { // Sums are taken in any order.
+				p = strings.Replace(fmt.Sprintf("%ds=%.7f", at, value), "=-0.0000000", "=0.0000000", 1)
+			}
+			if at < until {
 				kept = append(kept, line[:end]+" "+p)
 			}
 		}

@@ -37,17 +37,23 @@ func (t *team) confirmation() time.Duration {
 }
 
 // confirmedAfter returns how long after a window a page must wait for confirmation, or 0. That is so if its alert is
-// about missing data, or if the end of its spell before is. It goes by what the hosts really measured.
+// about missing data or is a sum, or if the end of its spell before is. It goes by what the hosts really measured.
 func (a *truth) confirmedAfter(window int64) time.Duration {
-	readBy := window
-	if spells := a.spells(window + 1); !a.aboutMissingData {
-		i := slices.IndexFunc(spells, func(s spell) bool { return s.start == window })
-		if i < 1 {
-			return 0
+	readBy, spells := window, a.spells(window+1)
+	i := slices.IndexFunc(spells, func(s spell) bool { return s.start == window })
+	var after time.Duration
+	switch {
+	case a.isSum && i > 0:
+		// A spell that has waited is shown for its whole length before the next begins.
+		if waited := a.confirmedAfter(spells[i-1].start); waited > 0 {
+			after = max(waited-time.Duration(window-spells[i-1].end)*ms, 0)
 		}
+	case a.isSum, a.aboutMissingData:
+	case i < 1:
+		return 0
+	default:
 		readBy = spells[i-1].end
 	}
-	var after time.Duration
 	for _, host := range a.reads() {
 		for i, p := range host.scraped[:host.upTo(readBy)] {
 			isMissed := !value.IsStaleNaN(p.V) && (i+1 == len(host.scraped) || host.scraped[i+1].T > host.planned[i])

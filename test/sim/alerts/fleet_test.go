@@ -95,8 +95,7 @@ func (w *world) newFleet(id string, settings tenant.Settings, services int) *tea
 		service := fmt.Sprint(id, "-", i)
 		members := func() []*agent { return t.services[service] }
 		thin("ThinService", service, hostsPerService, members)
-		// A member's missing points could be negative, for all that a sum knows.
-		t.expect(&truth{alertOn: alertOn{"HotService", service}, group: t.fleet, reads: members, aboutMissingData: true, holds: func(window int64) bool {
+		t.expect(&truth{alertOn: alertOn{"HotService", service}, group: t.fleet, reads: members, isSum: true, holds: func(window int64) bool {
 			return countMeasured(members(), 1, interval, window) > 0
 		}})
 	}

@@ -25,6 +25,8 @@ type truth struct {
 	single bool
 	// aboutMissingData says that a gap can start it.
 	aboutMissingData bool
+	// isSum says that the missing points of a member could undo it, since they might be negative.
+	isSum bool
 
 	first, next int64 // the windows that have been worked out
 	known       []spell
