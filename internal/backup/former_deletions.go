@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/maintenance/deletion"
@@ -16,14 +17,21 @@ import (
 
 // lackedBy returns those of a bucket's former deletions that came after one of a partition's lists.
 // A restore's own is left out, since it was made for the sake of the list's points.
-func lackedBy(list shard.SavedList, isHead bool, p model.Partition, all []deletion.Object) (lacked []*shard.Deletion, _ error) {
+func lackedBy(list shard.SavedList, isHead bool, p model.Partition, former func() ([]deletion.Object, error)) (lacked []*shard.Deletion, _ error) {
+	if list.HasEpochs() { // It is of version 11 or later.
+		return nil, nil
+	}
+	all, err := former()
+	if err != nil {
+		return nil, fmt.Errorf("reading the bucket's deletions: %w", err)
+	}
 	for _, d := range all {
 		at, isHere := d.Committed[p]
 		// The head of a log's earlier life may have yet to be set aside.
 		isLeftBehind := !isHead || multiraft.Status{Term: list.Term}.Life() < multiraft.Status{Term: at.Term}.Life()
 		isLater := cmp.Or(cmp.Compare(list.Term, at.Term), cmp.Compare(list.Index, at.Index)) < 0
 		isOfItsTenant := isHere && d.Series != nil && d.Version == list.Generations[d.Tenant]
-		if !isOfItsTenant || d.OfRestore || !isLeftBehind || !isLater || list.HasEpochs() {
+		if !isOfItsTenant || d.OfRestore || !isLeftBehind || !isLater {
 			continue
 		}
 		decoded, err := shard.DecodeDeletion(d.Series)

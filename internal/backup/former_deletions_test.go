@@ -19,7 +19,7 @@ func TestADeletionTakesOnlyItsOwnPointsOutOfAnEarlierList(t *testing.T) {
 		Series: d.Encode(), Tenant: "a", Committed: map[model.Partition]catalog.LogPosition{0: {Term: 5, Index: 50}},
 	}}}
 	left := func(list shard.SavedList, tenant, job string) []float64 {
-		lacked, err := lackedBy(list, list.Name == blockstore.HeadName, 0, kept)
+		lacked, err := lackedBy(list, list.Name == blockstore.HeadName, 0, func() ([]deletion.Object, error) { return kept, nil })
 		require.NoError(t, err)
 		samples := shard.Samples{T: []int64{1, 2, 3, 4}, V: []float64{1, 2, 3, 4}, Histograms: []model.Histogram{{T: 1}, {T: 2}, {T: 3}, {T: 4}}}
 		require.NoError(t, eraser(t.Context(), lacked, tenant)(model.FromPrometheus(labels.FromStrings("job", job)), &samples))

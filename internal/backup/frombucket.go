@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -125,8 +126,9 @@ var errUnknownOwner = errors.New("they were saved at cluster version 1, and may 
 type bucketRestore struct {
 	restore
 	BucketOptions
-	from      bucket.Bucket
-	deletions []deletion.Object
+	from bucket.Bucket
+	// deletions reads the bucket's former deletions, once a list needs them.
+	deletions func() ([]deletion.Object, error)
 	// loaded has the lists that have been sent, and strangers the tenants in them that the catalog lacks. mu guards both.
 	loaded    map[loadedList]bool
 	strangers map[string]bool
@@ -143,9 +145,7 @@ func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to 
 	r := &bucketRestore{restore: restore{Manifest: m, to: to, how: how}, BucketOptions: o, from: from}
 	r.loaded, r.strangers = map[loadedList]bool{}, map[string]bool{}
 	cluster := m.Catalog.InitialCluster.Cluster
-	if r.deletions, err = deletion.Former(ctx, from, cluster.ID, m.Catalog.Versions.Current); err != nil {
-		return Restored{}, fmt.Errorf("reading the bucket's deletions: %w", err)
-	}
+	r.deletions = sync.OnceValues(func() ([]deletion.Object, error) { return deletion.Former(ctx, from, cluster.ID) })
 	r.replay, r.aroundPoints, r.unsealedUntil = r.replayPartition, r.accountForLists, time.Now().UnixMilli()
 	return r.run(ctx, cluster.Partitions, progress)
 }

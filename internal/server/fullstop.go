@@ -58,7 +58,7 @@ func (n *node) finishFullStop(ctx context.Context) error {
 		// This disk may be an old one, in a cluster that has since risen and must wait for its operator to finalize.
 		if n.catalog.Sync(ctx) == nil {
 			if v := n.catalog.Versions(); v.NeedsFullStop() && v.Target < release.V11 && n.catalog.AllSupport(newest) {
-				_ = n.catalog.Apply(ctx, catalog.Change{Finalize: newest}) // The next turn tries again.
+				_ = n.catalog.Finalize(ctx, newest, n.time.Now()) // The next turn tries again.
 			}
 		}
 		if !clock.Sleep(ctx, time.Second) {

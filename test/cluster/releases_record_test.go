@@ -41,6 +41,8 @@ type recording struct {
 	fixture
 	t       *testing.T
 	cluster *localcluster.Cluster
+	// program is the release's, or empty for this build.
+	program string
 	// settled is a time up to which the rules had recorded their series when the backup began.
 	settled int64
 }
@@ -59,6 +61,7 @@ func (r *recording) fill() {
 	r.makeGap()
 	r.configureTeam()
 	r.writeAsDatadogAgent()
+	r.copyTenant()
 	r.settled = time.Now().Add(time.Second).UnixMilli()
 	r.writeRound(sealedRound)
 	// The points' period must end and be sealed, and the bucket gets the catalog and the documents within 10 seconds.
@@ -82,7 +85,7 @@ func (r *recording) fill() {
 }
 
 func startRecording(t *testing.T, program string) *recording {
-	r := &recording{t: t, fixture: fixture{dir: t.TempDir()}}
+	r := &recording{t: t, program: program, fixture: fixture{dir: t.TempDir()}}
 	// Nodes that open the fixture first call their peers at the recorded addresses, so no other test may use them.
 	var planned struct {
 		Nodes []map[string]string `json:"nodes"`
@@ -137,6 +140,7 @@ func (r *recording) writeAsDatadogAgent() {
 	}
 	send("/intake/", `{"internalHostname": "a", "host-tags": {"system": ["region:eu"]}}`)
 	send("/api/v1/series", fmt.Sprintf(`{"series": [{"metric": "load", "host": "a", "points": [[%d, 9]]}]}`, time.Now().Unix()))
+	send("/api/v1/check_run", fmt.Sprintf(`[{"check": "db.up", "host_name": "a", "status": 2, "timestamp": %d}]`, time.Now().Unix()))
 }
 
 const taggedTenant = "tagged"
@@ -265,6 +269,9 @@ func (r *recording) noteAnswers() {
 	}
 	query(inBackup, fixtureTenant, "clock:seconds[1h]", r.settled, `"metric"`)
 	query(inBackup, taggedTenant, `sum by (region) (last_over_time(load{region="eu"}[1h]))`, r.settled, `"eu"`)
+	query(inBackup, taggedTenant, `last_over_time({"db.up", region="eu"}[1h])`, r.settled, `"2"`)
+	query(inBucket, copiedTenant, "up[5m]", sealedRound+120_000, `"metric"`)
+	r.note(inFolders, copiedTenant, "/admin/standby", copiedTenant, "state")
 	query(inBackup, gapTenant, "steps[1h]", r.settled, `"5001"`)
 	query(inFolders, fixtureTenant, "deleted[1h]", loggedRound+120_000, `"result":[]`)
 

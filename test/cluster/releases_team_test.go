@@ -25,6 +25,7 @@ func (r *recording) configureTeam() {
 		"alertmanager_wait_seconds": 77, "skip_owed_windows": true, "influx_bucket_label": false}`)
 	m.must("PUT", "/api/v1/settings", `{"max_series": 8000, "usage_series": true,
 		"metric_relabel_configs": [{"action": "drop", "source_labels": ["junk"], "regex": ".+"}],
+		"series_budgets": [{"label": "job", "max_series": 700, "values": {"api": 0}}],
 		"blocked_queries": [{"pattern": "costly", "regex": true, "reason": "use the logs"}],
 		"retention_rules": [{"match": "brief", "hours": 1}],
 		"otlp_translation_strategy": "UnderscoreEscapingWithSuffixes", "otlp_promote_resource_attributes": ["region"]}`)
@@ -69,7 +70,7 @@ func (r *recording) noteTeamsAnswers() {
 	r.note(inBucket, ownTenant, "/admin/tenants/"+ownTenant, "4321",
 		"max_series_per_metric", "patience_seconds", "alertmanager_wait_seconds", "skip_owed_windows", "influx_bucket_label",
 		"otlp_scope_labels", "own_limits", "usage_series", "metric_relabel_configs", "blocked_queries", "retention_rules",
-		"otlp_translation_strategy", "otlp_promote_resource_attributes")
+		"otlp_translation_strategy", "otlp_promote_resource_attributes", "series_budgets")
 	r.note(inFolders, ownTenant, "/api/v1/tokens", "namespace", "id", "scopes", "selector")
 	r.note(inFolders, owingTenant, "/api/v1/alerts", "Beside", "labels")
 	history := fmt.Sprintf("/api/v1/alerts/history?alertname=Firing&start=%d&end=%d", r.settled/1000-600, r.settled/1000)

@@ -293,7 +293,11 @@ func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Reque
 
 // change makes a change, or else answers with the error.
 func (s server) change(w http.ResponseWriter, r *http.Request, c catalog.Change) bool {
-	err := s.catalog.Apply(r.Context(), c)
+	return changed(w, s.catalog.Apply(r.Context(), c))
+}
+
+// changed answers with the error of a change, if there is one.
+func changed(w http.ResponseWriter, err error) bool {
 	if _, refused := errors.AsType[*catalog.Invalid](err); refused {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 	} else if err != nil {

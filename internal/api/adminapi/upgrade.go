@@ -103,7 +103,7 @@ func (s server) finalize(w http.ResponseWriter, r *http.Request, _ string) {
 				u.NewestVersion, err)
 			return
 		}
-		if !s.lowerFutureAcceptances(w, r) || !s.change(w, r, catalog.Change{Finalize: u.NewestVersion}) {
+		if !changed(w, s.catalog.Finalize(r.Context(), u.NewestVersion, s.date.Now())) {
 			return
 		}
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -146,7 +145,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 		}
 		turn, cancel := context.WithTimeout(ctx, mirrorTimeout)
 		// The bucket's failures are counted and logged by those who seal into it.
-		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, c.Versions().Current, s.cfg.Self, s.cfg.MayDelete, current); empty && err == nil {
+		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, s.cfg.Self, s.cfg.MayDelete, current); empty && err == nil {
 			emptyAt = version
 		}
 		cancel()
@@ -155,7 +154,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 }
 
 // mirror makes one turn of MirrorRecent, and reports whether there was nothing on either side.
-func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, version release.Version, self Writer, mayDelete func() bool,
+func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, mayDelete func() bool,
 	current func(context.Context) ([]catalog.RecentDeletion, error),
 ) (empty bool, _ error) {
 	// The bucket is read first. A deletion reaches the catalog before it, so one that the catalog then lacks has been forgotten.
@@ -184,10 +183,8 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, version releas
 		if !mayDelete() {
 			break
 		}
-		if version < release.V11 {
-			if err := keepIfOwed(ctx, b, cluster, id); err != nil {
-				return false, err
-			}
+		if err := keepIfOwed(ctx, b, cluster, id); err != nil {
+			return false, err
 		}
 		if err := b.Delete(ctx, objectOf(cluster, id)); err != nil {
 			return false, err

@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -32,7 +31,7 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
 	leader, other := Writer{1, "one:9401"}, Writer{2, "two:9401"}
 	turn := func(current func() ([]catalog.RecentDeletion, error)) []Object {
-		_, _ = mirror(ctx, b, cluster, release.V11, leader, func() bool { return true }, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
+		_, _ = mirror(ctx, b, cluster, leader, func() bool { return true }, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
 		all, err := Remembered(ctx, b, cluster)
 		require.NoError(t, err)
 		return all
@@ -58,7 +57,7 @@ func leadFor(t *testing.T, b bucket.Bucket, leader Writer, recent ...catalog.Rec
 	claim := store.NewClaim(leader.Node, leader.Peer)
 	for range 2 * time.Minute / blockstore.ClaimInterval {
 		exclusive, _ := claim.Renew(t.Context())
-		_, err := mirror(t.Context(), b, cluster, release.V11, leader, func() bool { return exclusive },
+		_, err := mirror(t.Context(), b, cluster, leader, func() bool { return exclusive },
 			func(context.Context) ([]catalog.RecentDeletion, error) { return recent, nil })
 		require.NoError(t, err)
 		time.Sleep(blockstore.ClaimInterval)

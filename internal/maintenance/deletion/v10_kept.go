@@ -12,8 +12,9 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// Cluster version 10 lets a tenant delete while a list that is set aside has its points. So the bucket keeps each deletion of
-// series that has passed such a list by, and a restore carries it out as it reads that.
+// Cluster version 10 let a tenant delete while a list that is set aside had its points. So the bucket keeps each deletion of
+// series that has passed such a list by, and a restore carries it out as it reads that. A deletion does not say at which
+// version it was made, so this goes on at every version.
 
 // keepIfOwed takes a deletion whose copy is about to leave the bucket.
 func keepIfOwed(ctx context.Context, b bucket.Bucket, cluster, id uint64) error {
