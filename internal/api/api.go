@@ -75,10 +75,7 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 			r, denial = access.Confine(r, caller, route)
 		}
 		if denial != nil {
-			if denial.Status == http.StatusUnauthorized {
-				w.Header().Set("WWW-Authenticate", challenge)
-			}
-			rest.Fail(w, denial.Status, "%s", denial.Reason)
+			failDenied(w, denial)
 			return
 		}
 		attributeConnection(w, r, route.Scope, caller.Tenant)
@@ -92,7 +89,8 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 		switch {
 		case rest.MayChange(route.Scope, r) && !route.OnlyReads:
 			if awaited(w, r) {
-				serveAudited(w, r, route, caller, logger)
+				judge := func() *access.Denial { return authorizer.Reauthorize(r, caller, route.Scope) }
+				serveWhileEntitled(w, r, judge, func(w http.ResponseWriter) { serveAudited(w, r, route, caller, logger) })
 			}
 		case route.Scope == rest.Write:
 			route.Serve(w, r, caller.Tenant)

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
+	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -57,14 +59,20 @@ func (g *guardedAnswer) begin() {
 		return
 	}
 	g.begun = true
-	if g.refusal = tenant.CheckCaller(g.ctx); g.refusal == nil {
-		return
+	if err := tenant.CheckCaller(g.ctx); errors.Is(err, tenant.ErrSuspended) {
+		g.refuse(&access.Denial{Status: http.StatusServiceUnavailable, Reason: err.Error()})
+	} else if err != nil {
+		g.refuse(&access.Denial{Status: http.StatusUnauthorized, Reason: err.Error()})
 	}
+}
+
+// refuse answers, and discards what the handler goes on to write.
+func (g *guardedAnswer) refuse(denial *access.Denial) {
+	g.refusal = errors.New(denial.Reason)
 	for _, name := range []string{"Content-Length", "Content-Encoding", "ETag", "Link"} {
 		g.Header().Del(name)
 	}
-	g.Header().Set("WWW-Authenticate", challenge)
-	rest.Fail(g.ResponseWriter, http.StatusUnauthorized, "%v", g.refusal)
+	failDenied(g.ResponseWriter, denial)
 }
 
 func (g *guardedAnswer) WriteHeader(status int) {

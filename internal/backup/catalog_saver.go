@@ -190,5 +190,5 @@ func restoredParts(s catalog.Snapshot) []any {
 	if s.Versions.Current >= release.V11 { // Earlier versions saved none.
 		tokens = slices.Sorted(maps.Keys(s.Tokens))
 	}
-	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens}
+	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens, s.RevokedPeople}
 }

@@ -32,6 +32,9 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})
 	}
+	if people := r.Catalog.RevokedPeople; len(people) > 0 && !maps.Equal(people, r.here.RevokedPeople) {
+		changes = append(changes, catalog.AdoptSenders{People: people})
+	}
 	for some := range slices.Chunk(tokens, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Tokens: some})
 	}
@@ -45,7 +48,7 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		}
 		if err == nil {
 			r.done.Tokens += len(change.Tokens)
-		} else if err := r.goOn(err, "some tokens, or the wait for their senders"); err != nil {
+		} else if err := r.goOn(err, "some tokens or revocations, or the wait for their senders"); err != nil {
 			return err
 		}
 	}

@@ -117,7 +117,7 @@ func (c *invocation) applyFolder(root string, external externalLabelsFlag, p pru
 	done := []change{}
 	for _, ch := range changes {
 		if ch.Prunes && !p.prune {
-			fmt.Fprintf(c.log, "kept %s, which the folder has no file for; --prune deletes it\n", ch.what())
+			fmt.Fprintf(c.log, "kept %s, which the folder has no file for; --prune deletes it\n", oneLine(ch.what()))
 			continue
 		}
 		if err = ch.do(); err != nil {

@@ -94,7 +94,7 @@ func (c *invocation) bind(cmd *cobra.Command) {
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
 		c.ctx = cmd.Context()
 		c.out = cmd.OutOrStdout()
-		c.log = cmd.ErrOrStderr()
+		c.log = plainText{cmd.ErrOrStderr()}
 		c.tenantFlag = cmd.Flags().Changed("tenant") && c.cluster.Tenant != ""
 		c.cluster.Token = cmp.Or(c.cluster.Token, os.Getenv("TIDEMARK_TOKEN"))
 		c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/")
@@ -179,12 +179,7 @@ type table struct{ *tabwriter.Writer }
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = strings.Map(func(r rune) rune {
-			if r < ' ' || (0x7f <= r && r < 0xa0) {
-				return ' '
-			}
-			return r
-		}, fmt.Sprint(cell))
+		texts[i] = oneLine(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
 }

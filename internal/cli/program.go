@@ -32,7 +32,7 @@ func Run(root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+	fmt.Fprintf(plainText{os.Stderr}, "%s: %v\n", root.Name(), err)
 	if exit, ok := errors.AsType[*Exit](err); ok {
 		return exit.Code
 	}

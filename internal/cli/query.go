@@ -93,7 +93,7 @@ func (c *invocation) query(path string) error {
 		return attention("%s", strings.Join(notes, "; "))
 	}
 	for _, note := range notes {
-		fmt.Fprintln(c.log, note)
+		fmt.Fprintln(c.log, oneLine(note))
 	}
 	return nil
 }

@@ -63,5 +63,5 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	n.assembleRetentionRules(engine, scheduler)
 	routes := rulesapi.Routes(ruleCatalog{n.catalog, n.records}, scheduler, n.shownWatermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)
 	n.routes = append(n.routes, n.dated(routes, http.MethodPost, http.MethodDelete)...)
-	n.routes = append(n.routes, rulesapi.ReplayRoute(samplings))
+	n.routes = append(n.routes, rulesapi.ReplayRoute(samplings, n.time.Now))
 }

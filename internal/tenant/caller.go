@@ -10,6 +10,8 @@ var (
 	ErrDeleted = errors.New("the tenant has been deleted since this request began, or this node had not heard of it; send the request again")
 	// ErrRevoked ends a request whose token has been revoked since it was checked.
 	ErrRevoked = errors.New("the token has been revoked")
+	// ErrSuspended ends a request whose token has been suspended, or has come to need a confirmation, since it was checked.
+	ErrSuspended = errors.New("the token has been suspended, or awaits an administrator's confirmation")
 )
 
 // A Caller is whom a request acts for, as that was fixed when its token was checked.
@@ -22,13 +24,24 @@ type Caller struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Token is the ID of its token, and is empty if that is not one of the catalog's.
 	Token string `json:"token,omitempty"`
+	// Strict says that the request is no write of samples. Its token must then be neither suspended nor unconfirmed, and
+	// its SignIn, if it has one, not revoked. The catalog's log has both from cluster version 12.
+	Strict bool    `json:"strict,omitempty"`
+	SignIn *SignIn `json:"sign_in,omitempty"`
 	// Catalog is the copy that let the request in. It is nil on the other nodes.
 	Catalog Judge `json:"-"`
 }
 
+// A SignIn is what a person's ID token says of itself.
+type SignIn struct {
+	Subject  string `json:"subject"`
+	Email    string `json:"email,omitempty"`
+	IssuedAt int64  `json:"issued_at"`
+}
+
 // A Judge knows which tokens and tenants there are.
 type Judge interface {
-	// Admit returns ErrRevoked, ErrDeleted or nil.
+	// Admit returns ErrRevoked, ErrSuspended, ErrDeleted or nil.
 	Admit(*Caller) error
 }
 

@@ -9,7 +9,7 @@
 //   - Only the hash of a token is stored. It is random, so a fast hash is enough.
 //   - A token is called wrong only by a node whose catalog is current, because
 //     senders drop their data on a 401.
-//   - A token is taken only by a node that would have heard of its revocation. See [catalog.Catalog.CheckTokenLease].
+//   - A token or a sign-in is taken only by a node that would have heard of its revocation. See [catalog.Catalog.CheckTokenLease].
 //   - A token that a restore or a recovery has brought back may only write, until an operator confirms it (unconfirmed.go).
 //   - A token is signed, and names its tenant. So a node that has yet to learn of a token knows
 //     whose watermark to hold, and a made-up token holds nobody's. The signature grants nothing.
@@ -54,11 +54,14 @@ type Catalog interface {
 	Tokens() []catalog.Token
 	Revoked(id string) bool
 	MayLackSendersTokens() bool
-	PersonRevokedAt(names ...string) int64
+	IsSignInRevoked(who tenant.SignIn) bool
+	NoteOfSignIn(who tenant.SignIn, expires, now time.Time) *catalog.NotePerson
+	NamesOfPerson(name string) (names []string, isKnown bool)
 	Versions() catalog.Versions
 	Generation(tenant string) uint64
 	tenant.Judge
 	Sync(ctx context.Context) error
+	Confirm(ctx context.Context) bool
 	Apply(ctx context.Context, change catalog.Change) error
 	CheckSelector(token catalog.Token) error
 	HasTokenLease() bool
@@ -125,6 +128,8 @@ type Caller struct {
 	// Tenant is the one that the request acts for.
 	Tenant string
 	token  catalog.Token
+	// signIn is nil unless the caller is a person.
+	signIn *tenant.SignIn
 }
 
 // Name says which credential the caller used.
@@ -145,7 +150,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		return Caller{}, nil
 	}
 	named := r.Header.Get("X-Scope-OrgID")
-	token, denial := a.identify(r, need, named)
+	token, signIn, denial := a.identify(r, need, named)
 	if denial != nil {
 		switch expired := denial.expired; {
 		case need != rest.Write || rest.IsBackfill(r):
@@ -176,7 +181,17 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	if denial != nil {
 		return Caller{}, denial
 	}
-	return Caller{Tenant: id, token: token}, nil
+	return Caller{Tenant: id, token: token, signIn: signIn}, nil
+}
+
+// Reauthorize judges a request again, by a catalog that is current if that can be had.
+func (a *Authorizer) Reauthorize(r *http.Request, c Caller, need rest.Scope) *Denial {
+	if c.token.ID == "" && c.signIn == nil {
+		return nil
+	}
+	a.catalog.Confirm(r.Context()) // Silences and dashboards must work without the catalog, as far as the token lease allows.
+	_, denial := a.Authorize(r, need)
+	return denial
 }
 
 // AuthorizeAtOnce is Authorize and Bind for a live write. It returns nil if those might wait, or deny it.
@@ -219,12 +234,12 @@ func tenantFor(token *catalog.Token, need rest.Scope, named string) (string, *De
 // them again. Whoever may act for any tenant reads whichever has the name by then, but changes only the one that has it now.
 func (a *Authorizer) Bind(r *http.Request, c Caller, need rest.Scope) *http.Request {
 	r = withMaker(r, c, need)
-	bound := &tenant.Caller{Token: c.token.ID, Catalog: a.catalog}
+	bound := &tenant.Caller{Token: c.token.ID, Strict: need != rest.Write, SignIn: c.signIn, Catalog: a.catalog}
 	changes := need == rest.Write || (need != rest.Admin && rest.MayChange(need, r))
 	if c.token.Tenant != "" || changes {
 		bound.Tenant, bound.Generation = c.Tenant, a.catalog.Generation(c.Tenant)
 	}
-	if bound.Tenant == "" && bound.Token == "" {
+	if bound.Tenant == "" && bound.Token == "" && bound.SignIn == nil {
 		return r
 	}
 	return r.WithContext(tenant.WithCaller(r.Context(), bound))
@@ -262,11 +277,19 @@ func (a *Authorizer) recognize(offered string) (_ catalog.Token, ok bool) {
 	return token, subtle.ConstantTimeCompare(sum, token.Hash) == 1 && !token.ExpiredAt(a.Latest()) && !token.Suspended
 }
 
-func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (catalog.Token, *Denial) {
+func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (catalog.Token, *tenant.SignIn, *Denial) {
 	offered := credential(r)
 	if token, ok := a.recognize(offered); ok {
-		return token, nil
+		return token, nil, nil
 	}
+	if a.catalog != nil && a.Provider != nil && isJWT(offered) {
+		return a.identifyPerson(r, need, named)
+	}
+	token, denial := a.identifyToken(r, need, offered)
+	return token, nil, denial
+}
+
+func (a *Authorizer) identifyToken(r *http.Request, need rest.Scope, offered string) (catalog.Token, *Denial) {
 	if offered == "" {
 		return catalog.Token{}, deny(http.StatusUnauthorized,
 			"send a token, as a bearer token or as the password of basic authentication")
@@ -274,9 +297,6 @@ func (a *Authorizer) identify(r *http.Request, need rest.Scope, named string) (c
 	sum := hash(offered)
 	if a.catalog == nil {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "a node without a cluster takes only its --admin-token")
-	}
-	if a.Provider != nil && isJWT(offered) {
-		return a.identifyPerson(r, need, named)
 	}
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
 	token, known := a.catalog.Token(id)

@@ -54,15 +54,3 @@ func (a *Authorizer) adoptOf(w http.ResponseWriter, r *http.Request, owner strin
 		rest.JSON(w, http.StatusOK, Named{change.IDs})
 	}
 }
-
-func (a *Authorizer) revokePerson(w http.ResponseWriter, r *http.Request, _ string) {
-	change := catalog.RevokePerson{Name: r.PathValue("name"), At: a.Latest().UnixMilli()}
-	if !a.apply(w, r, catalog.Change{RevokePerson: &change}) {
-		return
-	}
-	if err := a.catalog.BindRevocations(r.Context()); err != nil {
-		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
-}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -110,18 +111,18 @@ func isJWT(credential string) bool {
 }
 
 // identify returns whom the provider has issued a token to, for this cluster.
-func (p *Provider) identify(ctx context.Context, jwt string) (person, *Denial) {
+func (p *Provider) identify(ctx context.Context, raw string) (person, *Denial) {
 	d, err := p.discover()
 	if err != nil {
 		return person{}, deny(http.StatusServiceUnavailable, "%v", err)
 	}
 	var who person
-	token, err := d.verifier.Verify(ctx, jwt)
+	token, err := d.verifier.Verify(ctx, raw)
 	if err != nil && strings.HasPrefix(err.Error(), keysUnavailable) {
 		return person{}, deny(http.StatusServiceUnavailable, "the provider of --oidc-issuer does not give its keys; try again")
 	}
 	if err == nil {
-		err = errors.Join(p.checkOwnIDToken(token), token.Claims(&who))
+		err = errors.Join(p.checkOwnIDToken(raw, token), token.Claims(&who))
 	}
 	if err != nil {
 		return person{}, deny(http.StatusUnauthorized, "sign in again: %.300v", err)
@@ -131,19 +132,30 @@ func (p *Provider) identify(ctx context.Context, jwt string) (person, *Denial) {
 
 // checkOwnIDToken refuses the provider's other tokens. The verifier takes any that lists this client among its
 // audiences, though another application may hold such a token.
-func (p *Provider) checkOwnIDToken(token *oidc.IDToken) error {
+func (p *Provider) checkOwnIDToken(raw string, token *oidc.IDToken) error {
 	var claims struct {
 		IssuedTo string `json:"azp"`
 		// Keycloak and Cognito name the kind of a token in these. Most providers have neither.
 		Type string `json:"typ"`
 		Use  string `json:"token_use"`
+		// Access tokens name their client in these: by RFC 9068, at Okta and at Entra.
+		ClientID string `json:"client_id"`
+		CID      string `json:"cid"`
+		AppID    string `json:"appid"`
 	}
-	if err := token.Claims(&claims); err != nil {
+	signed, _, err := jwt.NewParser().ParseUnverified(raw, jwt.MapClaims{}) // The verifier has checked it, but does not give its header.
+	if err = cmp.Or(err, token.Claims(&claims)); err != nil {
 		return err
 	}
+	if kind, _ := signed.Header["typ"].(string); kind != "" && !strings.EqualFold(kind, "JWT") {
+		return fmt.Errorf("the token is of the kind %q, and not an ID token", kind)
+	}
+	for _, client := range []string{claims.IssuedTo, claims.ClientID, claims.CID, claims.AppID} {
+		if client != "" && client != p.cfg.ClientID {
+			return fmt.Errorf("the token was issued to another client, %q", client)
+		}
+	}
 	switch kind := cmp.Or(claims.Use, claims.Type); {
-	case claims.IssuedTo != "" && claims.IssuedTo != p.cfg.ClientID:
-		return fmt.Errorf("the token was issued to another client, %q", claims.IssuedTo)
 	case claims.IssuedTo == "" && len(token.Audience) > 1:
 		return errors.New("the token has several audiences, and no azp to say which client it was issued to")
 	case !slices.Contains([]string{"", "id", "jwt"}, strings.ToLower(kind)):
@@ -197,9 +209,9 @@ func (p *Provider) finish(r *http.Request, client oauth2.Config) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	jwt, ok := token.Extra("id_token").(string)
+	raw, ok := token.Extra("id_token").(string)
 	if !ok {
 		return nil, errors.New("its answer has no ID token")
 	}
-	return map[string]string{"token": jwt}, nil
+	return map[string]string{"token": raw}, nil
 }

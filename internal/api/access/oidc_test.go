@@ -1,10 +1,10 @@
 package access
 
 import (
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // An issuer is a provider that publishes one key. It is also the clock of the node that uses it.
@@ -107,10 +108,11 @@ func TestOnlyThisClientsIDTokensSignIn(t *testing.T) {
 	i := newIssuer(t)
 	key, both := i.replaceKey(), []string{"wiki", "tidemark"}
 	for want, tokens := range map[int][]jwt.MapClaims{
-		http.StatusOK: {{}, {"azp": "tidemark"}, {"aud": both, "azp": "tidemark"}, {"typ": "ID"}, {"token_use": "id"}},
+		http.StatusOK: {{}, {"azp": "tidemark"}, {"aud": both, "azp": "tidemark"}, {"typ": "ID"}, {"token_use": "id"}, {"client_id": "tidemark"}},
 		http.StatusUnauthorized: {
 			{"aud": both, "azp": "wiki"}, {"azp": "wiki"}, {"aud": both}, {"aud": "wiki", "azp": "tidemark"},
 			{"azp": both}, {"typ": "Bearer"}, {"token_use": "access"}, {"sub": nil},
+			{"client_id": "wiki"}, {"cid": "wiki"}, {"appid": "wiki"},
 		},
 	} {
 		for _, claims := range tokens {
@@ -119,22 +121,35 @@ func TestOnlyThisClientsIDTokensSignIn(t *testing.T) {
 	}
 }
 
-type revokedPerson struct {
-	Catalog
-	at time.Time
+func TestAnAccessTokenByItsHeaderDoesNotSignIn(t *testing.T) {
+	i := newIssuer(t)
+	key := i.replaceKey()
+	token := jwt.NewWithClaims(jwt.SigningMethodRS256, jwt.MapClaims{"iss": i.url, "aud": "tidemark", "sub": "ada", "exp": time.Now().Add(time.Hour).Unix()})
+	token.Header["kid"], token.Header["typ"] = key.Kid, "at+jwt"
+	signed, err := token.SignedString(key.PrivateKey)
+	require.NoError(t, err)
+	_, denial := i.node.identify(t.Context(), signed)
+	require.Contains(t, denial.Reason, "not an ID token")
 }
 
-func (c revokedPerson) PersonRevokedAt(names ...string) int64 {
-	if slices.Contains(names, "ada") {
-		return c.at.UnixMilli()
-	}
-	return 0
+type revokedPerson struct {
+	Catalog
+	revoked  catalog.RevokedPeople
+	leaseErr error
+}
+
+func (c *revokedPerson) IsSignInRevoked(who tenant.SignIn) bool { return c.revoked.Ends(who) }
+func (c *revokedPerson) CheckTokenLease() error                 { return c.leaseErr }
+
+func (*revokedPerson) NoteOfSignIn(tenant.SignIn, time.Time, time.Time) *catalog.NotePerson {
+	return nil
 }
 
 func TestOnlyTheSignInsBeforeAPersonsRevocationEnd(t *testing.T) {
 	i := newIssuer(t)
 	key, revoked := i.replaceKey(), time.Now().Add(-time.Minute)
-	g := NewAuthorizer("secret", revokedPerson{at: revoked}, i)
+	known := &revokedPerson{revoked: catalog.RevokedPeople{"ada": revoked.UnixMilli()}}
+	g := NewAuthorizer("secret", known, i)
 	g.Provider = i.node
 	signIn := func(subject string, at time.Time) (Caller, *Denial) {
 		token, err := key.SignJWT(jwt.MapClaims{
@@ -151,6 +166,11 @@ func TestOnlyTheSignInsBeforeAPersonsRevocationEnd(t *testing.T) {
 	require.Nil(t, denial)
 	caller, denial := signIn("ada", time.Now())
 	require.Nil(t, denial)
-	made := catalog.Token{MadeBy: makerOf(withMaker(httptest.NewRequestWithContext(t.Context(), "POST", "/", nil), caller, rest.Admin))}
-	require.True(t, made.IsMadeByPerson("ada"))
+	require.Equal(t, catalog.PersonAsMaker("ada", ""), makerOf(withMaker(httptest.NewRequestWithContext(t.Context(), "POST", "/", nil), caller, rest.Admin)))
+
+	_, denial = signIn("ada", time.Now().Add(providerLead+time.Minute))
+	require.Contains(t, denial.Reason, "clock", "no revocation would reach it")
+	known.leaseErr = errors.New("cut off")
+	_, denial = signIn("bob", time.Now())
+	require.Equal(t, http.StatusServiceUnavailable, denial.Status, "the node cannot know of revocations")
 }

@@ -54,6 +54,11 @@ func (a *Authorizer) checkRights(r *http.Request, owner string, token catalog.To
 	if slices.ContainsFunc(token.Scopes, func(scope string) bool { return slices.Contains(rest.ClusterScopes(), rest.Scope(scope)) }) {
 		return errors.New("scopes: admin, metrics and usage are for the whole cluster, and only POST /admin/tokens grants them")
 	}
+	return a.checkLife(r, token)
+}
+
+// checkLife returns an error if a token would last longer than the caller's.
+func (a *Authorizer) checkLife(r *http.Request, token catalog.Token) error {
 	caller := tenant.CallerOf(r.Context())
 	if caller == nil || caller.Token == "" {
 		return nil

@@ -92,7 +92,10 @@ func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	if issued := a.mint(r, grant); a.apply(w, r, catalog.Change{Grant: &issued.Token}) {
+	issued := a.mint(r, grant)
+	if err := a.checkLife(r, issued.Token); err != nil {
+		rest.Fail(w, http.StatusForbidden, "%v", err)
+	} else if a.apply(w, r, catalog.Change{Grant: &issued.Token}) {
 		issued.Hash = nil
 		rest.JSON(w, http.StatusCreated, issued)
 	}
@@ -132,11 +135,15 @@ func (a *Authorizer) importToken(w http.ResponseWriter, r *http.Request, _ strin
 	var token catalog.Token
 	err := rest.ReadJSON(w, r, &token)
 	if err == nil {
-		token.MadeBy, token.Suspended, token.Unconfirmed = "", false, false
+		token.MadeBy, token.Suspended, token.Unconfirmed = makerOf(r), false, false
 		err = checkRecord(token)
 	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if err := a.checkLife(r, token); err != nil {
+		rest.Fail(w, http.StatusForbidden, "%v", err)
 		return
 	}
 	rest.Describe(r, "token", token.ID, "name", token.Name, "tenant", token.Tenant, "scopes", token.Scopes)
@@ -149,7 +156,11 @@ func (a *Authorizer) importToken(w http.ResponseWriter, r *http.Request, _ strin
 		rest.Fail(w, http.StatusGone, "token %q has been revoked here, by itself or with its tenant; create a new one", token.ID)
 		return
 	}
-	if present, taken := a.catalog.Token(token.ID); taken && !reflect.DeepEqual(present, token) {
+	present, taken := a.catalog.Token(token.ID)
+	if taken {
+		token.MadeBy = present.MadeBy // An import may be repeated with another credential.
+	}
+	if taken && !reflect.DeepEqual(present, token) {
 		rest.Fail(w, http.StatusConflict, "another token has the id %q; create a new one", token.ID)
 		return
 	}

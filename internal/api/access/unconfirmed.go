@@ -94,11 +94,15 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
+	if change.People != nil && a.catalog.Versions().Current.WritesV11() {
+		rest.Fail(w, http.StatusConflict, "the revocations of people can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
+		return
+	}
 	rest.Describe(r, "tokens", len(change.Tokens), "revoked", len(change.Revoked))
 	if change.At = a.clock.Now().UnixMilli(); !a.apply(w, r, catalog.Change{AdoptSenders: &change}) {
 		return
 	}
-	if len(change.Revoked) > 0 {
+	if len(change.Revoked)+len(change.People) > 0 {
 		if err := a.catalog.BindRevocations(r.Context()); err != nil {
 			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 			return

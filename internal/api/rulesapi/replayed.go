@@ -19,12 +19,19 @@ type replayedRule struct {
 	To       int64  `json:"to_ms"`
 }
 
+// clockSlack allows for a client whose clock is a little ahead.
+const clockSlack = time.Minute
+
 // ReplayRoute returns the endpoint by which a replay has the cluster find out whether its points sample deltas.
-func ReplayRoute(n sampling.Notary) rest.Route {
-	return rest.Route{Pattern: "POST /api/v1/rules/replayed", Scope: rest.Write, Serve: func(w http.ResponseWriter, r *http.Request, id string) {
+func ReplayRoute(n sampling.Notary, now func() time.Time) rest.Route {
+	return rest.Route{Pattern: "POST /api/v1/rules/replayed", Scope: rest.Rules, Serve: func(w http.ResponseWriter, r *http.Request, id string) {
 		var rule replayedRule
 		if err := rest.ReadJSON(w, r, &rule); err != nil || rule.Metric == "" || len(rule.Metric) > maxNamespaceBytes || rule.Interval < 0 || rule.To < rule.From {
 			rest.Fail(w, http.StatusBadRequest, "the body must have a rule's metric, expr and interval_ms, and from_ms and to_ms in order")
+			return
+		}
+		if rule.To > now().Add(clockSlack).UnixMilli() {
+			rest.Fail(w, http.StatusBadRequest, "to_ms is in the future, and a replay covers only the past")
 			return
 		}
 		t, ok := n.Catalog.Tenant(id)

@@ -8,8 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/client"
 )
 
-// announce has the cluster note a rule that samples deltas, before its points are written. A node of the last release
-// keeps no such notes, and answers 404.
+// announce has the cluster note a rule that samples deltas, before its points are written.
 func (r *Replay) announce(ctx context.Context, rec Member, windows grid) error {
 	if !rec.Rule.Expr.MaySample() || windows.last < windows.first {
 		return nil
@@ -21,7 +20,7 @@ func (r *Replay) announce(ctx context.Context, rec Member, windows grid) error {
 	err := client.Retry(ctx, patience, func(error) {}, func() error {
 		return r.Cluster.Call(ctx, http.MethodPost, "/api/v1/rules/replayed", rule, new(any))
 	})
-	if err != nil && client.StatusOf(err) != http.StatusNotFound {
+	if err != nil {
 		return fmt.Errorf("rule %s: %w", rec.Rule.Name, err)
 	}
 	return nil

@@ -26,6 +26,8 @@ type AdoptSenders struct {
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
+	// People is sent from cluster version 12.
+	People RevokedPeople `json:"people,omitempty"`
 	// Open ends Snapshot.AwaitsSettings.
 	Open bool `json:"open,omitempty"`
 }
@@ -55,6 +57,9 @@ func (s *state) adoptSenders(c AdoptSenders) {
 		}
 	}
 	s.suspendDescendants(func(t Token) bool { return revoked[t.MadeBy] })
+	if len(c.People) > 0 {
+		s.revokePeople(c.People)
+	}
 	s.AwaitsSettings = s.AwaitsSettings && !c.Open
 }
 

@@ -22,11 +22,14 @@ func (c *Catalog) Admit(caller *tenant.Caller) error {
 }
 
 func (s *state) admit(caller *tenant.Caller) error {
-	switch {
-	case caller == nil:
+	if caller == nil {
 		return nil
-	case caller.Token != "" && s.Tokens[caller.Token].ID == "":
+	}
+	switch token := s.Tokens[caller.Token]; {
+	case caller.Token != "" && token.ID == "", caller.SignIn != nil && s.RevokedPeople.Ends(*caller.SignIn):
 		return tenant.ErrRevoked
+	case caller.Strict && (token.Suspended || token.Unconfirmed):
+		return tenant.ErrSuspended
 	case caller.Tenant != "" && s.generation(caller.Tenant) != caller.Generation:
 		return tenant.ErrDeleted
 	}

@@ -154,6 +154,9 @@ type Change struct {
 	// So are AdoptTokens and RevokePerson.
 	AdoptTokens  *AdoptTokens  `json:"adopt_tokens,omitempty"`
 	RevokePerson *RevokePerson `json:"revoke_person,omitempty"`
+	// RevokePeople and NotePerson are made from cluster version 12.
+	RevokePeople RevokedPeople `json:"revoke_people,omitempty"`
+	NotePerson   *NotePerson   `json:"note_person,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -325,6 +328,10 @@ func (s *state) apply(c Change) (err error) {
 		s.revokeWithDescendants(c.Revoke)
 	case c.AdoptTokens != nil:
 		err = s.adoptTokens(*c.AdoptTokens)
+	case c.RevokePeople != nil:
+		s.revokePeople(c.RevokePeople)
+	case c.NotePerson != nil:
+		s.notePerson(*c.NotePerson)
 	case c.RevokePerson != nil:
 		s.revokePerson(*c.RevokePerson)
 	case c.Lost != nil:

@@ -119,7 +119,7 @@ func longPoll(members int) time.Duration {
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
-// If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
+// If ctx has a tenant.Caller, it may also be tenant.ErrRevoked, tenant.ErrSuspended or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	if change.Configure != nil {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
@@ -132,6 +132,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		}
 	}
 	by := tenant.CallerOf(ctx)
+	if by != nil && c.Versions().Current.WritesV11() {
+		by = &tenant.Caller{Tenant: by.Tenant, Generation: by.Generation, Token: by.Token}
+	}
 	unanswered := false
 	err := c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {
@@ -326,7 +329,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrSuspended, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
 		if reason == err.Error() {
 			return err
 		}

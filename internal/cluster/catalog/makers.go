@@ -1,9 +1,7 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
-	"strings"
 )
 
 // A token that is revoked may have leaked, and the thief may have made others with it. Or its holder has only left, and what
@@ -13,18 +11,6 @@ import (
 // Invariant: a token works only if every maker above it does, or somebody has adopted it or one of those since.
 //
 // Tokens have makers from cluster version 11, and only then are the changes in this file made.
-
-// personPrefix begins the MadeBy of a token that a person has made after signing in.
-const personPrefix = "person "
-
-// PersonAsMaker returns the MadeBy for a sign-in.
-func PersonAsMaker(subject, email string) string { return personPrefix + subject + " " + email }
-
-// IsMadeByPerson reports whether the token's maker had this subject or email address.
-func (t Token) IsMadeByPerson(name string) bool {
-	both, isPerson := strings.CutPrefix(t.MadeBy, personPrefix)
-	return isPerson && (strings.HasPrefix(both, name+" ") || strings.HasSuffix(strings.ToLower(both), " "+strings.ToLower(name)))
-}
 
 // AdoptTokens gives some tokens another maker, which ends their suspension.
 type AdoptTokens struct {
@@ -48,21 +34,6 @@ func (s *state) adoptTokens(c AdoptTokens) error {
 	}
 	s.suspendDescendants(func(Token) bool { return false }) // The adopter may have been suspended meanwhile.
 	return nil
-}
-
-// RevokePerson ends the sign-ins that a person has made until some time, and suspends the tokens that they have made.
-type RevokePerson struct {
-	// Name is the subject or the email address.
-	Name string `json:"name"`
-	At   int64  `json:"at"`
-}
-
-func (s *state) revokePerson(c RevokePerson) {
-	people := map[string]int64{}
-	maps.Copy(people, s.RevokedPeople)
-	name := strings.ToLower(c.Name)
-	people[name], s.RevokedPeople = max(people[name], c.At), people
-	s.suspendDescendants(func(t Token) bool { return t.IsMadeByPerson(c.Name) })
 }
 
 // revokeWithDescendants is revoke for a token whose tenant goes on.
@@ -90,14 +61,4 @@ func (s *Snapshot) suspendDescendants(isOrphan func(Token) bool) {
 func (s *state) grant(token Token) {
 	token.Suspended = token.Suspended || s.Tokens[token.MadeBy].Suspended || s.Tokens[token.ID].Suspended
 	s.Tokens[token.ID] = token
-}
-
-// PersonRevokedAt returns when the sign-ins of a person with any of some names were last revoked, or 0.
-func (c *Catalog) PersonRevokedAt(names ...string) int64 {
-	return read(c, func(s *state) (at int64) {
-		for _, name := range names {
-			at = max(at, s.RevokedPeople[strings.ToLower(name)])
-		}
-		return at
-	})
 }

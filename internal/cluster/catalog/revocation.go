@@ -108,16 +108,19 @@ func (c *Catalog) allKeepers() (partitions []model.Partition, placements map[mod
 
 // BindAnyRevocations is BindRevocations, but asks nobody in a cluster that has never revoked a token.
 func (c *Catalog) BindAnyRevocations(ctx context.Context) error {
-	if read(c, func(s *state) bool { return len(s.Revoked) == 0 }) {
+	if read(c, func(s *state) bool { return len(s.Revoked)+len(s.RevokedPeople) == 0 }) {
 		return nil
 	}
 	return c.BindRevocations(ctx)
 }
 
-// WithRevocations returns the catalog after some revocations that it may have missed.
-func (s Snapshot) WithRevocations(ids []string) Snapshot {
+// WithRevocations returns the catalog after the revocations of a later one.
+func (s Snapshot) WithRevocations(later Snapshot) Snapshot {
 	next := s.clone()
-	for _, id := range ids {
+	if len(later.RevokedPeople) > 0 {
+		next.revokePeople(later.RevokedPeople)
+	}
+	for _, id := range later.Revoked {
 		next.revokeWithDescendants(id)
 	}
 	return next

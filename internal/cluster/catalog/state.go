@@ -41,8 +41,9 @@ type Snapshot struct {
 	Pagers map[string]*Pager `json:"pagers,omitempty"`
 	// Revoked holds the IDs of the tokens that have been revoked.
 	Revoked []string `json:"revoked,omitempty"`
-	// RevokedPeople has, by subject or email address in lower case, the time of their sign-ins' revocation. It is immutable.
-	RevokedPeople map[string]int64 `json:"revoked_people,omitempty"`
+	// RevokedPeople and People, which is by PersonAsMaker, are immutable. See people.go.
+	RevokedPeople RevokedPeople     `json:"revoked_people,omitempty"`
+	People        map[string]Person `json:"people,omitempty"`
 	// AwaitsSettings says that only a restore may write, since the tenants do not yet have the settings that name their series.
 	AwaitsSettings bool `json:"awaits_settings,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.

@@ -321,7 +321,7 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan, at time
 	if err != nil {
 		return nil, err
 	}
-	from = from.WithLayouts(s.missedLayouts).WithRevocations(s.laterCatalog.Revoked).WithRejections(s.laterCatalog.Tenants)
+	from = from.WithLayouts(s.missedLayouts).WithRevocations(s.laterCatalog).WithRejections(s.laterCatalog.Tenants)
 	from = from.WithDeletionLogs(s.laterCatalog, plan.Recent)
 	restarted := from.WithRecovery(at.UnixMilli()).Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {
