@@ -211,7 +211,11 @@ func (c *invocation) planRules(f *folder, p pruning, wary bool) (changes []chang
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the running rules: %w", err)
 	}
-	if err := c.checkStated(f.rules, running); err != nil {
+	declarable := c.declarableLabels
+	if f.external != nil {
+		declarable = func() (map[string]string, error) { return f.external, nil }
+	}
+	if err := c.checkStated(f.rules, running, declarable); err != nil {
 		return nil, err
 	}
 	if wary {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,19 +12,20 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // secretSetting is a change by itself, whose values are not shown: any part of an address may be a credential.
 const secretSetting = "alertmanager_urls"
 
-// planSettings changes only the settings that the folder names. What a team may change is set as the team's, whoever
-// calls, so that a folder means one thing. The others need an administrator.
+// planSettings changes only the settings that the folder names. Each is set with the caller's rank, so a team
+// cannot lift a limit that an administrator has applied.
 func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 	if len(f.settings) == 0 {
 		return nil, nil
 	}
-	present, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	present, err := c.currentTenant()
 	if hasStatus(err, http.StatusNotFound) {
 		present.Settings, err = get[tenant.Settings](c, settingsPath) // These are what it will be created with.
 	}
@@ -44,7 +46,11 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 	teams, operators, secrets := tenant.Overrides{}, tenant.Overrides{}, tenant.Overrides{}
 	for name, value := range f.settings {
 		switch {
-		case isSettled(present, name, value):
+		case isSettled(present, name, value, isAdmin):
+		case isAdmin && tenant.IsOwnLimit(name):
+			if operators[name] = value; present.OwnLimits[name] != nil {
+				teams[name] = json.RawMessage("null") // A stricter limit of the team's would stay in force.
+			}
 		case tenant.MayChange(name):
 			teams[name] = value
 		case isAdmin && name == secretSetting:
@@ -54,6 +60,9 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 		default:
 			return nil, fmt.Errorf("%s: only an administrator may change %s, so nothing was changed", f.origins["the settings"], name)
 		}
+	}
+	if f.external, err = externalLabelsAfter(present.Settings, f.settings); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.origins["the settings"], err)
 	}
 	for _, part := range []struct {
 		path   string
@@ -66,20 +75,47 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 	return changes, nil
 }
 
-// isSettled reports whether setting a value would change nothing that is in force.
-func isSettled(t adminapi.Tenant, name string, value json.RawMessage) bool {
-	own := t.OwnLimits[name]
-	switch {
-	case string(value) == "null" && tenant.IsOwnLimit(name):
-		return own == nil
+// externalLabelsAfter returns those that the tenant's groups could declare once some settings have been changed.
+func externalLabelsAfter(present tenant.Settings, changed tenant.Overrides) (map[string]string, error) {
+	after, err := present.With(changed.Merge(nil))
+	return after.DeclarableLabels(), err
+}
+
+// isSettled reports whether the caller's own layer of the settings has a value already. A value that is only inherited is not
+// settled, since it would change with the default.
+func isSettled(t adminapi.Tenant, name string, value json.RawMessage, isAdmin bool) bool {
+	own, isSet := t.OwnLimits[name], slices.Contains(t.Overridden, name)
+	switch isLimit := tenant.IsOwnLimit(name); {
+	case isLimit && !isAdmin:
+		if own == nil { // These values leave the team without a limit of its own.
+			return string(value) == "null" || string(value) == "[]" || (string(value) == "0" && t.Has(name, value))
+		}
+		teams, err := tenant.Defaults().With(tenant.Overrides{name: own})
+		return err == nil && teams.Has(name, value)
+	case isLimit && own != nil:
+		return false
 	case string(value) == "null":
-		return !slices.Contains(t.Overridden, name)
-	case name == "blocked_queries": // Those in force include the operator's.
-		teams, err := tenant.Defaults().With(tenant.Overrides{name: own}.Merge(nil))
-		return (own == nil && string(value) == "[]") || (err == nil && teams.Has(name, value))
+		return !isSet
 	}
-	t.OwnLimits = nil // They would hide a value that raises one of them.
-	return t.Has(name, value)
+	return t.Has(name, value) && (isSet || (!isAdmin && !tenant.MayChange(name)))
+}
+
+// currentTenant returns the caller's tenant, and waits for a node that knows it to be current.
+func (c *invocation) currentTenant() (t adminapi.Tenant, err error) {
+	err = client.Retry(c.ctx, busyTimeout, nil, func() error {
+		resp, err := c.cluster.Do(c.ctx, http.MethodGet, "/api/v1/status/tenant", nil)
+		if hasStatus(err, http.StatusServiceUnavailable) {
+			return err
+		} else if err != nil {
+			return client.Permanent{Err: err}
+		}
+		defer resp.Body.Close()
+		if resp.Header.Get("X-Tidemark-Stale") != "" {
+			return errors.New("the node cannot reach the catalog, so its settings may be old")
+		}
+		return json.NewDecoder(resp.Body).Decode(&t)
+	})
+	return t, err
 }
 
 func (c *invocation) changeOfSettings(path string, present tenant.Settings, values tenant.Overrides) change {

@@ -100,3 +100,24 @@ func TestThePreviewOfADeletionSaysIfItIsIncomplete(t *testing.T) {
 	})
 	require.Contains(t, runAt(t, node, "delete up"), "incomplete: partition 3")
 }
+
+func TestApplyDecidesNothingByStaleSettings(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("settings.yml", []byte(`lateness_seconds: 20`), 0o600))
+	var reads atomic.Int32
+	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const tenant = `{"id": "a", "lateness_seconds": %d, "overridden": ["lateness_seconds"]}`
+		switch {
+		case r.URL.Path == "/api/v1/status/caller" || r.Method == http.MethodPut:
+			fmt.Fprint(w, "{}")
+		case r.URL.Path != "/api/v1/status/tenant":
+			w.WriteHeader(http.StatusForbidden)
+		case reads.Add(1) == 1:
+			w.Header().Set("X-Tidemark-Stale", "true")
+			fmt.Fprintf(w, tenant, 20)
+		default:
+			fmt.Fprintf(w, tenant, 60)
+		}
+	})
+	require.Contains(t, runAt(t, node, "apply ."), "updated")
+}

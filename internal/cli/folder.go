@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -8,10 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/dashboardapi"
 	"github.com/harborlight/tidemark/internal/cli/ruletest"
 	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -32,6 +35,8 @@ type folder struct {
 	rules      ruleFiles
 	dashboards map[string][]byte
 	settings   tenant.Overrides
+	// external has the labels that groups could declare once the settings are applied. planSettings sets it, if there are any settings.
+	external map[string]string
 	// pager is the document to post, or nil.
 	pager     []byte
 	templates map[string]string
@@ -75,7 +80,7 @@ func readFolder(root string, external externalLabelsFlag) (*folder, error) {
 		return nil, err
 	}
 	f := &folder{
-		rules:      ruleFiles{ruleSet{}, external, map[string][]string{}},
+		rules:      ruleFiles{ruleSet{}, external, map[string][]string{}, checkAsTheClusterWill},
 		dashboards: map[string][]byte{}, templates: map[string]string{}, origins: map[string]string{},
 	}
 	var errs []error
@@ -96,6 +101,11 @@ func readFolder(root string, external externalLabelsFlag) (*folder, error) {
 	return f, err
 }
 
+// checkAsTheClusterWill finds what the cluster refuses in a group by itself, so that it does not stop an apply half way.
+func checkAsTheClusterWill(g *rules.Group) error {
+	return cmp.Or(g.CheckPinned(time.Now().UnixMilli()), g.CheckReadsAhead(nil))
+}
+
 func (f *folder) isEmpty() bool { return len(f.origins)+len(f.rules.ruleSet) == 0 }
 
 func (f *folder) add(root, name string) error {
@@ -114,16 +124,16 @@ func (f *folder) add(root, name string) error {
 		f.origins[what] = name
 		return nil
 	}
-	switch {
+	switch isYAML := extension == ".yml" || extension == ".yaml"; {
 	case extension == ".tmpl":
 		f.templates[path.Base(name)] = string(text)
 		return claim("the template " + path.Base(name))
-	case strings.EqualFold(stem, "settings"):
+	case isYAML && strings.EqualFold(stem, "settings"):
 		if f.settings, err = parseSettingsFile(text); err == nil {
 			err = f.settings.CheckPatterns()
 		}
 		return errors.Join(claim("the settings"), err)
-	case strings.EqualFold(stem, "alertmanager"):
+	case isYAML && strings.EqualFold(stem, "alertmanager"):
 		f.pager = append([]byte{}, text...)
 		return claim("the pager")
 	case extension == ".json":

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/cli/moving"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rules"
@@ -46,8 +45,8 @@ func (f *externalLabelsFlag) set(text string) error {
 
 // checkStated refuses a group that does not say whether it comes from a Prometheus with external labels, if the answer
 // matters and has not been given before. The two meanings differ, and nothing stored tells them apart.
-func (c *invocation) checkStated(files ruleFiles, running ruleSet) error {
-	ofTenant := sync.OnceValues(c.declarableLabels)
+func (c *invocation) checkStated(files ruleFiles, running ruleSet, declarable func() (map[string]string, error)) error {
+	ofTenant := sync.OnceValues(declarable)
 	for _, namespace := range slices.Sorted(maps.Keys(files.unstated)) {
 		likely, whose := externalLabelsIn(running[namespace], files.unstated[namespace]), "its running groups have"
 		if len(running[namespace]) == 0 {
@@ -73,7 +72,7 @@ func (c *invocation) checkStated(files ruleFiles, running ruleSet) error {
 
 // declarableLabels returns the tenant's external labels, with a token that has the scope rules or the scope read.
 func (c *invocation) declarableLabels() (map[string]string, error) {
-	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	t, err := c.currentTenant()
 	external := t.DeclarableLabels()
 	if hasStatus(err, http.StatusForbidden) {
 		external, err = get[map[string]string](c, "/api/v1/rules/external_labels")
@@ -90,7 +89,7 @@ func (c *invocation) checkStatedForReplay(files ruleFiles) error {
 	if err != nil && !hasStatus(err, http.StatusForbidden) {
 		return err
 	}
-	return c.checkStated(files, running)
+	return c.checkStated(files, running, c.declarableLabels)
 }
 
 // externalLabelsIn returns the external labels that one of some groups would lose, or that a new one may be meant to share.

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/cli/replay"
 	"github.com/harborlight/tidemark/internal/client"
@@ -72,7 +71,7 @@ func (c *invocation) replay(paths []string, external externalLabelsFlag, from, t
 	if err != nil {
 		return err
 	}
-	t, err := get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	t, err := c.currentTenant()
 	if err != nil {
 		return err
 	}

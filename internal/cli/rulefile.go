@@ -59,11 +59,13 @@ type ruleFiles struct {
 	external externalLabelsFlag
 	// unstated has, by namespace, the groups for which nothing says whether they have external labels.
 	unstated map[string][]string
+	// check, if set, judges each group further.
+	check func(*rules.Group) error
 }
 
 // readRuleFiles reads ordinary Prometheus rule files. A file may name its namespace, as mimirtool's do.
 func readRuleFiles(paths []string, external externalLabelsFlag) (ruleFiles, error) {
-	set := ruleFiles{ruleSet{}, external, map[string][]string{}}
+	set := ruleFiles{ruleSet{}, external, map[string][]string{}, nil}
 	var errs []error
 	for _, path := range paths {
 		if err := set.read(path); err != nil {
@@ -124,8 +126,14 @@ func (s ruleFiles) addAll(namespace string, groups []rules.Definition, text []by
 		if err := s.add(namespace, g); err != nil {
 			return err
 		}
-		if _, err := rules.Parse([]byte(s.ruleSet[namespace][g.Name])); err != nil {
+		parsed, err := rules.Parse([]byte(s.ruleSet[namespace][g.Name]))
+		if err != nil {
 			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, nodes, i))
+		}
+		if s.check != nil {
+			if err := s.check(parsed); err != nil {
+				return fmt.Errorf("group %q: %w", g.Name, err)
+			}
 		}
 	}
 	return nil

@@ -107,7 +107,7 @@ func (c *invocation) wantedAndRunning(paths []string, external externalLabelsFla
 	if running, err = c.runningRules(); err != nil {
 		return nil, nil, err
 	}
-	return files.ruleSet, running, c.checkStated(files, running)
+	return files.ruleSet, running, c.checkStated(files, running, c.declarableLabels)
 }
 
 func (c *invocation) diffRules(paths []string, external externalLabelsFlag) error {

@@ -129,7 +129,13 @@ func OwnChanges(present, asked Overrides, keepEqual bool) (Overrides, error) {
 // Has reports whether a setting has the value of some JSON already.
 func (s Settings) Has(name string, value json.RawMessage) bool {
 	changed, err := s.With(Overrides{name: value})
-	return err == nil && !bytes.Equal(value, []byte("null")) && !s.Copy(name, &changed)
+	if err != nil || bytes.Equal(value, []byte("null")) {
+		return false
+	}
+	// An empty map differs from none in Go, but not once it has been stored.
+	before, _ := json.Marshal(s.field(name).Addr().Interface()) // Every setting can be encoded.
+	after, _ := json.Marshal(changed.field(name).Addr().Interface())
+	return bytes.Equal(before, after)
 }
 
 // LowersAny reports whether the team has a limit of its own for any of some settings.

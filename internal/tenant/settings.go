@@ -384,7 +384,7 @@ func (s Settings) check() error {
 // CheckAlertmanagerURL returns an error unless alerts could be posted to address.
 func CheckAlertmanagerURL(address string) error {
 	if u, err := url.Parse(address); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
-		return fmt.Errorf("%q is not like http://alertmanager:9093", address)
+		return errors.New("an address is not like http://alertmanager:9093") // Any part of it may be a password.
 	}
 	return nil
 }

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A restore forgets `token revoke-person`, so a revoked sign-in is an administrator's again. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ Sure. `admitSenders` in `internal/backup/senders.go` sends `Catalog.Revoked` and
 By reading: `restore --from-bucket`, and `recover`, whose `restartCatalog` takes only `laterCatalog.Revoked` from the bucket. `keepOnlyTenant` leaves the field out too.
 
 Fix: keep all revocations in one type that the standby, the restore and the recovery merge by one function. Add a test that fails for any field of the catalog which a restore neither loads nor lists as left behind.
+
+## The fix
+
+`Snapshot.revokePeople` merges revocations of people, for the command, a restore from a backup or the bucket, and a recovery. One tenant's backup still leaves them out, since it may be handed to the tenant and they name others. A restore into a cluster that is not finalized says that it left them out.
+
+## The test
+
+`TestRevokingAPersonFailsForAStrangerAndOutlastsARestore`, and `TestARecoveryRepeatsThePeopleThatALaterCatalogHasRevoked`.

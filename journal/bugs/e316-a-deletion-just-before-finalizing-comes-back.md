@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-A deletion just before finalizing is undone by the restore that the changelog asks for. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ Fairly sure, from the code. `mirror` in `internal/maintenance/deletion/bucket.go
 By reading, a full stop finalizes by itself, so it takes any deletion that was still in that folder.
 
 Fix: decide by the version at which the deletion was made, and not by the present one. Or call `keepIfOwed` at every version.
+
+## The fix
+
+The bucket keeps a deletion that a list may lack at every cluster version, and a restore reads the recent ones at every version too. It applies them only to lists from before version 11, and reads them only if it meets such a list.
+
+## The test
+
+`TestADeletionJustBeforeAFullStopHoldsForWhatWasSetAside`. The first script finalized an upgrade from version 10 by hand, which a full stop now does by itself.

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-A full stop keeps a `loss_accepted_until` in the future, which hides every later loss. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -35,3 +25,11 @@ Sure. `lowerFutureAcceptances` is called only by the handler of `POST /admin/upg
 By reading, a future value that a node of the last release takes between the lowering and the end of finalizing stays too.
 
 Fix: store with each acceptance the time at which it was made, and let it cover no later loss. Older ones get the time at which the version rises, in `advanceVersion`.
+
+## The fix
+
+`Catalog.Finalize` lowers such values, and both the operator's command and a full stop call it. No node of an older release runs at either moment.
+
+## The test
+
+`TestAFullStopLowersAnAcceptanceOfFutureLosses`.

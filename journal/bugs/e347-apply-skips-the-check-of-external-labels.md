@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-`apply` skips the check of external labels if the same folder sets them. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ The rules now read every cluster's series, and record without `cluster`. `sum by
 ## The same mistake elsewhere
 
 By reading, any check that depends on a setting meets the old value. Work out the settings that the tenant will have, and plan the pager and the rules against those.
+
+## The fix
+
+The plan of the settings works out the external labels that the tenant will have, and the plan of the rules checks against those.
+
+## The test
+
+`TestApplyFindsAFilesFaultBeforeItChangesAnything`.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A revoked person deletes series, and makes a token that lasts, at a node that was paused. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,15 @@ Sure. `identifyPerson` (api/access/person.go) checks `PersonRevokedAt` once, in 
 ## The same mistake elsewhere
 
 Seen once each: with no fault, a request whose body came 3 s after the revocation made a lasting token. And a cut-off node still answered the person's queries after 130 s, since sign-ins skip the token lease. See E371. Carry the subject, email and `iat` in `tenant.Caller`, and judge them in `admit`.
+
+## The fix
+
+A `tenant.Caller` carries the sign-in, and the catalog's log judges it, from cluster version 12. Sign-ins need the token lease, and every change is judged again at the end of its body. [The design](../rights-that-have-ended.md) has the options.
+
+## The test
+
+`TestAPausedNodeMakesNoChangeForARightThatHasEnded`, `TestNoRouteTakesABodyThatComesAfterItsRightHasEnded` and `TestTheLogRefusesTheChangesOfEveryRightThatHasEnded`.
+
+## What it costs
+
+A node that has been cut off for two minutes now answers sign-ins with 503, as it does tokens.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A suspended token deletes series, and changes rules and settings, at a node that was paused. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ Sure. `state.admit` (cluster/catalog/caller.go) asks only whether the caller's t
 ## The same mistake elsewhere
 
 E370 is the same for people. By the code, `admit` ignores `Unconfirmed` and expiry as well. Let one function say whether a credential is good, and call it both at the door and in `admit`. A suspended token's writes must still get 503.
+
+## The fix
+
+`state.admit` refuses a suspended or unconfirmed token for all but writes of samples, from cluster version 12. An expiry is judged at the end of the body. [The design](../rights-that-have-ended.md) has the options.
+
+## The test
+
+`TestAPausedNodeMakesNoChangeForARightThatHasEnded`, `TestNoRouteTakesABodyThatComesAfterItsRightHasEnded` and `TestTheLogRefusesTheChangesOfEveryRightThatHasEnded`.

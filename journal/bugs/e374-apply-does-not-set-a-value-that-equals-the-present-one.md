@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-`tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +24,11 @@ Sure. `isSettled` (cli/apply_settings.go) compares a value with the one in force
 ## The same mistake elsewhere
 
 An administrator's folder with `retention_days: 15` is passed over too, and the tenant then follows `_default` down to 2 days (seen once). Call a setting settled only if it is in `Overridden`, or in `OwnLimits` for a limit, with that value.
+
+## The fix
+
+A setting is settled only if the caller's own layer has the value: the tenant's overrides, or the team's own limits.
+
+## The test
+
+`TestEverySettingIsSetByOneApplyAndSettledByIt`, which takes the list of settings from the program.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-A sender's metric name reaches the reader's terminal with its control characters. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +24,11 @@ Sure. Only the `table` of internal/cli cleans its cells. Warnings, errors and no
 ## The same mistake elsewhere
 
 Every `attention` and `fmt.Fprintf(c.log, ...)` with text from the cluster. Wrap the command's error stream in one writer that replaces control and format characters.
+
+## The fix
+
+The commands' error stream passes every line through `oneLine`, as their tables do. That now also replaces the characters that reverse text. Warnings of a query lose their line breaks too.
+
+## The test
+
+`TestOthersTextCannotSteerTheTerminal`.

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-`tidemark apply` says "Nothing to change." from a node's stale settings, and exits with 0. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -26,3 +20,11 @@ Sure. `planSettings` (cli/apply_settings.go) reads `/api/v1/status/tenant`. A cu
 ## The same mistake elsewhere
 
 By the code, `diff` has the same plan. Behind a load balancer it is enough that this one request reaches the cut-off node, with any scopes. cli/moving.go, replay.go and transfer.go read the same route. Have the client treat a stale answer as 503 wherever it decides something from it. Always sending the named settings would end E374 too.
+
+## The fix
+
+`apply`, `diff`, `rules apply`, `rules replay`, `import` and `export` read the tenant through `currentTenant`, which tries again for a minute while the answer is stale, and then fails.
+
+## The test
+
+`TestApplyDecidesNothingByStaleSettings`.

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-`apply` never settles for a budget with `values: {}`. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -26,3 +20,11 @@ Sure. `SeriesBudget.Values` has `omitempty`, so the answer lacks it and the clie
 ## The same mistake elsewhere
 
 An administrator's folder with `own_limits: {max_series: 5}` never settles either (seen once), since `isSettled` clears `OwnLimits` first. Compare settings by their canonical JSON, and test for every setting that applying twice changes nothing.
+
+## The fix
+
+`Settings.Has` compares the JSON of the two values.
+
+## The test
+
+`TestEverySettingIsSetByOneApplyAndSettledByIt`, which takes the list of settings from the program.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-An `admin` token that expires makes tokens that never do. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,15 @@ Sure. Only `issueOwn` calls `checkRights` (api/access/own.go). `issue` (tokens.g
 ## The same mistake elsewhere
 
 `importToken` has none either, as in E523. Check the lifetime in `state.grant`, which every new token passes.
+
+## The fix
+
+`checkLife` is asked by all three routes that make a token.
+
+## The test
+
+`TestNoTokenOutlastsTheOneThatMakesOrImportsIt`.
+
+## What it costs
+
+An `admin` token that expires must give `expires_in` for the tokens that it makes.

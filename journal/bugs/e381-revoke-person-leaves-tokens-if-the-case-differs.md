@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-`revoke-person` ends the sign-ins, but leaves the tokens working, if the subject's case differs. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Sure. In cluster/catalog/makers.go, `revokePerson` and `PersonRevokedAt` fold th
 ## The same mistake elsewhere
 
 By the code: of two people whose subjects differ only in case, both lose their sign-ins. `IsMadeByPerson` takes a prefix of "subject email", so revoking `CN=Ann` suspends the tokens of `CN=Ann Lee`. Keep the subject and the address as two fields, and use one comparison for both halves of the revocation.
+
+## The fix
+
+From cluster version 12 one function, `namesOf`, decides whose sign-ins end and whose tokens are suspended. It compares whole names in lower case. Two subjects that differ only in case are so revoked together, which errs on the safe side and can be undone by adopting the tokens.
+
+## The test
+
+`TestRevokingAPersonFailsForAStrangerAndOutlastsARestore`.

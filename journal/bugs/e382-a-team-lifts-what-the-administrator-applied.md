@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A team can lift the limits and blocks that the administrator has set with `tidemark apply`. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,15 @@ Sure, and meant: `planSettings` (cli/apply_settings.go) sends all that `tenant.M
 ## The same mistake elsewhere
 
 By the code, an administrator's `apply` also overwrites the team's own limit. Give the folder a place for the administrator's values, and refuse an admin token's limit that is not in it.
+
+## The fix
+
+`apply` sets each setting with its caller's rank. An administrator's limit is the administrator's, and a limit of the team's under that name is removed, so that the folder's value is in force. We also weighed a second file for the administrator, with a refusal of limits in `settings.yml`. That would have broken every folder that is applied to a cluster without tokens, where all callers are administrators.
+
+## The test
+
+`TestATeamCannotLiftWhatTheAdministratorHasApplied`.
+
+## What it costs
+
+A pipeline that applies teams' folders with an administrator's token now lets those folders raise limits, as it already let them change the retention.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A sign-in outlasts `revoke-person` if the provider's clock is ahead. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,15 @@ Sure. `identifyPerson` (api/access/person.go) refuses a sign-in only if its `iat
 ## The same mistake elsewhere
 
 Refuse an ID token whose `iat` is ahead by more than some tolerance, and add that tolerance to the time of each revocation.
+
+## The fix
+
+An ID token that is dated over two minutes ahead is refused, and a revocation reaches two minutes ahead. Reading the provider's clock from its `Date` header would cost nothing with right clocks, but a proxy in front of the provider may set that header.
+
+## The test
+
+`TestOnlyTheSignInsBeforeAPersonsRevocationEnd`. The provider of `TestRevokingAPersonFailsForAStrangerAndOutlastsARestore` is a minute ahead.
+
+## What it costs
+
+A revoked person can sign in again only after two minutes.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A `write` token can turn off `rate` of any of its tenant's metrics, for years. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,15 @@ Sure. `ReplayRoute` (api/rulesapi/replayed.go) takes any metric and any `to_ms` 
 ## The same mistake elsewhere
 
 By the code, the same token can push out true notes with 1,000 of its own. Ask for `rules` too, as `X-Tidemark-Rule-Output` does. Refuse a `to_ms` in the future. Let a deletion of the metric remove its notes.
+
+## The fix
+
+The route needs the scope `rules`, and refuses a `to_ms` that is over a minute ahead. A bound on the time alone would have let a sender repeat the call for ever.
+
+## The test
+
+`TestOnlyWhoeverMayChangeRulesNotesAReplayAndOnlyOfThePast`.
+
+## What it costs
+
+`rules replay --record` needs the scope `rules` for a rule that may sample deltas.

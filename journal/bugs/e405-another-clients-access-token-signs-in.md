@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-Another client's access token signs in, if it has the standard's form. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -38,3 +28,11 @@ None of these forms needs `azp`. The tokens are a mock's, and no real provider w
 ## The same mistake elsewhere
 
 It lists what is wrong, so each provider's spelling is a new hole. Refuse a header `typ` other than `JWT`, and any of `client_id`, `cid` and `appid` that is not this client. To end the kind, have `/auth/begin` send a `nonce` of Tidemark's own, which only an ID token carries back.
+
+## The fix
+
+The header's `typ` must be `JWT` or absent, and `client_id`, `cid` and `appid` must be this client's or absent. A nonce of our own would end the kind, but the manual lets programs bring ID tokens that they got without the UI.
+
+## The test
+
+`TestOnlyThisClientsIDTokensSignIn` and `TestAnAccessTokenByItsHeaderDoesNotSignIn`.

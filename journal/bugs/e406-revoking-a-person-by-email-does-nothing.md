@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-`revoke-person` by email says that all is revoked, and revokes nothing. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -35,3 +25,15 @@ With `--ahead` the token has the address, but the provider's clock is a minute f
 ## The same mistake elsewhere
 
 By reading, a mistyped or changed address gets the same message, and `email_verified` is never read. Record each person's names as they make a token, and refuse or warn of a name that matches nobody. Allow some minutes for `iat`.
+
+## The fix
+
+From cluster version 12 the catalog remembers who has signed in, until a week after the sign-in ends. A revocation by address also revokes the subjects that have used it. One that matches nobody is still recorded, since a sign-in may have yet to be used, but gets 404, and the command exits with 1.
+
+## The test
+
+`TestRevokingAPersonFailsForAStrangerAndOutlastsARestore`.
+
+## What it costs
+
+One change of the catalog for each person and week.

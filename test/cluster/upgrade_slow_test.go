@@ -73,6 +73,7 @@ func TestTheLastReleaseReadsAllThatIsStoredBeforeFinalizing(t *testing.T) {
 	for from, place := range map[medium]string{inBackup: r.backup(), inBucket: "--from-bucket " + r.bucket()} {
 		n := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 1, Partitions: 4}).Nodes[0]
 		shell{node: n}.run(t, "restore "+place, 0)
+		acceptLoss(t, []*localcluster.Node{n})
 		r.check(t, from, n)
 	}
 }
