@@ -77,7 +77,13 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 
 // externalLabelsAfter returns those that the tenant's groups could declare once some settings have been changed.
 func externalLabelsAfter(present tenant.Settings, changed tenant.Overrides) (map[string]string, error) {
-	after, err := present.With(changed.Merge(nil))
+	after := tenant.Defaults()
+	after.ExternalLabels, after.HAReplicaLabel = present.ExternalLabels, present.HAReplicaLabel
+	changed = changed.Merge(nil)
+	maps.DeleteFunc(changed, func(name string, _ json.RawMessage) bool {
+		return name != "external_labels" && name != "ha_replica_label"
+	})
+	after, err := after.With(changed)
 	return after.DeclarableLabels(), err
 }
 

@@ -11,7 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // runAt runs a command line against a server, and returns what it prints.
@@ -106,17 +109,20 @@ func TestApplyDecidesNothingByStaleSettings(t *testing.T) {
 	require.NoError(t, os.WriteFile("settings.yml", []byte(`lateness_seconds: 20`), 0o600))
 	var reads atomic.Int32
 	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		const tenant = `{"id": "a", "lateness_seconds": %d, "overridden": ["lateness_seconds"]}`
+		present := adminapi.Tenant{ID: "a", Settings: tenant.Defaults(), Overridden: []string{"lateness_seconds"}}
 		switch {
 		case r.URL.Path == "/api/v1/status/caller" || r.Method == http.MethodPut:
 			fmt.Fprint(w, "{}")
+		case r.URL.Path == "/api/v1/dashboards":
+			fmt.Fprint(w, "[]")
 		case r.URL.Path != "/api/v1/status/tenant":
 			w.WriteHeader(http.StatusForbidden)
 		case reads.Add(1) == 1:
 			w.Header().Set("X-Tidemark-Stale", "true")
-			fmt.Fprintf(w, tenant, 20)
+			present.LatenessSeconds = 20
+			rest.JSON(w, http.StatusOK, present)
 		default:
-			fmt.Fprintf(w, tenant, 60)
+			rest.JSON(w, http.StatusOK, present)
 		}
 	})
 	require.Contains(t, runAt(t, node, "apply ."), "updated")

@@ -18,13 +18,18 @@ func oneLine(text string) string {
 }
 
 // plainText is the commands' error stream, whose messages quote the cluster's answers. It passes each line through oneLine.
+// It also indents all but the first line of a message, so that none can pass for a message of its own.
 type plainText struct{ to io.Writer }
 
 func (p plainText) Write(message []byte) (int, error) {
-	lines := strings.Split(string(message), "\n")
+	text, endsLine := strings.CutSuffix(string(message), "\n")
+	lines := strings.Split(text, "\n")
 	for i, line := range lines {
 		lines[i] = oneLine(line)
 	}
-	_, err := io.WriteString(p.to, strings.Join(lines, "\n"))
+	if text = strings.Join(lines, "\n  "); endsLine {
+		text += "\n"
+	}
+	_, err := io.WriteString(p.to, text)
 	return len(message), err
 }

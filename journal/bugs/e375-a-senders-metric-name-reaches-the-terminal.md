@@ -27,7 +27,7 @@ Every `attention` and `fmt.Fprintf(c.log, ...)` with text from the cluster. Wrap
 
 ## The fix
 
-The commands' error stream passes every line through `oneLine`, as their tables do. That now also replaces the characters that reverse text. Warnings of a query lose their line breaks too.
+The commands' error stream passes every line through `oneLine`, as their tables do. That now also replaces the characters that reverse text. Later lines of a message are indented, so that none can pass for a message of its own.
 
 ## The test
 
