@@ -114,7 +114,7 @@ func TestApplyDecidesNothingByStaleSettings(t *testing.T) {
 		case r.URL.Path == "/api/v1/status/caller" || r.Method == http.MethodPut:
 			fmt.Fprint(w, "{}")
 		case r.URL.Path == "/api/v1/dashboards":
-			fmt.Fprint(w, "[]")
+			fmt.Fprint(w, "{}")
 		case r.URL.Path != "/api/v1/status/tenant":
 			w.WriteHeader(http.StatusForbidden)
 		case reads.Add(1) == 1:
