@@ -74,7 +74,8 @@ func TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory(t *testing.T) {
 
 // tooLargeForASmallNode is line protocol that exceeds a request's memory before it is decoded.
 func tooLargeForASmallNode() string {
-	line := fmt.Sprintln("large value=1", time.Now().UnixNano())
+	// Long lines keep it cheap to decode, so that a busy machine does so in time.
+	line := fmt.Sprintln("large,padding="+strings.Repeat("x", 1000), "value=1", time.Now().UnixNano())
 	return strings.Repeat(line, 20<<20/len(line))
 }
 
