@@ -103,7 +103,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	n.network.OnEnded(n.host.PeerEnded)
 	catalogReplica.Serve(n.network, n.host)
-	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost, n.noteMembers)
 	n.assembleCompactorAndBackups(blocks, leader)
 	return store, nil
 }

@@ -56,7 +56,7 @@ func (n *node) bootstrapConfig(saved *catalog.Snapshot) bootstrap.Config {
 		clustersInBucket = func(ctx context.Context) ([]string, error) { return backup.ClustersIn(ctx, n.bucket) }
 	}
 	return bootstrap.Config{
-		MayHaveGrown: n.mayHaveGrown(saved), ClustersInBucket: clustersInBucket,
+		MayHaveGrown: n.mayHaveGrown(saved), ClustersInBucket: clustersInBucket, Former: n.former(),
 		FoundsItself: saved == nil && !discarded && n.cfg.foundsItself(n.self.Peer),
 		Network:      n.network, Self: n.self, Flags: flags, ClusterID: n.cfg.ClusterID,
 		ExpectsNobody: n.cfg.Expect == 1, ProofOfGrowth: n.proofOfGrowth(saved),

@@ -114,6 +114,41 @@ func (n *node) noteProgress(ctx context.Context) {
 	}
 }
 
+// noteMembers keeps the other members' addresses outside the data folder, until ctx ends.
+func (n *node) noteMembers(ctx context.Context) error {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return nil
+	}
+	noted := state.Members()
+	for seen := uint64(0); ctx.Err() == nil; clock.Poll(ctx, diskCheckEvery) {
+		version := n.catalog.TopologyVersion()
+		if version == seen && seen != 0 {
+			continue
+		}
+		members := datadir.Members{Cluster: n.catalog.Cluster().ID}
+		for _, m := range n.catalog.Members() {
+			if m.ID != n.self.ID && !m.State.Gone() {
+				members.Peers = append(members.Peers, m.Peer)
+			}
+		}
+		if seen = version; !slices.Equal(members.Peers, noted.Peers) || (len(members.Peers) > 0 && members.Cluster != noted.Cluster) {
+			_ = state.SaveMembers(members) // Many nodes have nowhere to write but their data folder.
+			noted = members
+		}
+	}
+	return nil
+}
+
+// former returns bootstrap.Config.Former.
+func (n *node) former() bootstrap.Former {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return bootstrap.Former{}
+	}
+	return bootstrap.Former(state.Members())
+}
+
 // findSuperseded notes the members whose address an empty node has taken. The catalog can record that only with
 // a majority, which may be waiting for this very node. It forgets those that have returned, whose volume was only late.
 func (n *node) findSuperseded(ctx context.Context, ids []rpc.NodeID) {

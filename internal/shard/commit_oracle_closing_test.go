@@ -26,9 +26,7 @@ func (s *saga) termsOf(l *sagaLog) []TermStart {
 
 func (s *saga) epochsOf(l *sagaLog) (all Epochs) {
 	for _, start := range l.terms {
-		if s.endsRecoveries {
-			all = all.With(start.Term, start.Index)
-		}
+		all = all.With(start.Term, start.Index)
 	}
 	return all
 }

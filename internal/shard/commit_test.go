@@ -241,32 +241,37 @@ func TestADiskFromBeforeARecoveryKeepsThePointsThatTheRecoveredLogLacked(t *test
 	require.Contains(t, r[1].objects(t), head.Blocks.AsideName())
 }
 
-// Logs from before cluster version 11 have no epochs.
-func TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms(t *testing.T) {
+// Logs from before cluster version 11 have no epochs, and a head forgets its oldest.
+func TestARecoveryTakesNoHeadThatMayBeOfAFork(t *testing.T) {
 	theirs := []TermStart{{Term: 1, Index: 1}, {Term: 2, Index: 10}}
+	shared, restarted := Epochs{7, 2}, Epochs{7, 2}
+	for i := range uint64(keptEpochs) {
+		restarted = restarted.With(100+i, 16+i)
+	}
 	for name, c := range map[string]struct {
-		commit uint64
-		terms  []TermStart
-		kept   int
+		commit      uint64
+		terms       []TermStart
+		own, ofHead Epochs
 	}{
-		"the old term went on":     {15, theirs[:1], 1},
-		"a leap in term":           {15, []TermStart{theirs[0], {Term: 700, Index: 10}}, 1},
-		"more than the head's log": {99, []TermStart{{Term: 1, Index: 5}, {Term: 2, Index: 30}}, 1},
-		"the same terms":           {15, theirs, 0},
+		"the old term went on":                 {15, theirs[:1], shared, shared},
+		"a leap in term":                       {15, []TermStart{theirs[0], {Term: 700, Index: 10}}, shared, shared},
+		"more than the head's log":             {999, []TermStart{{Term: 1, Index: 5}, {Term: 2, Index: 300}}, shared, shared},
+		"the same terms and no epochs":         {15, theirs, nil, nil},
+		"the same terms and a forgotten epoch": {15, theirs, Epochs{7, 2, 9, 11}, restarted},
 	} {
-		shared := emptyBucket()
-		r := replicasOn(t, shared, shared)
+		both := emptyBucket()
+		r := replicasOn(t, both, both)
 		sealValue(t, r, longAgo, 1)
 		appendNamed(r[1].Shard, "red", longAgo, "only here")
 		sealValue(t, r[:1], longAgo+1, 1)
-		head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 20, Terms: theirs})
+		head, err := r[0].newHeadFor(r[0].logged, Standing{Term: 2, Index: 200, Terms: theirs, Epochs: c.ofHead})
 		require.NoError(t, err)
-		require.False(t, head.IsOfAFork(9, theirs[:1], nil), "a log that is only behind")
-		if head.IsOfAFork(c.commit, c.terms, nil) {
+		require.Equal(t, !slices.Equal(c.ofHead, shared), head.IsOfAFork(9, theirs[:1], shared), "a log that is only behind")
+		if head.IsOfAFork(c.commit, c.terms, c.own) {
 			head = nil
 		}
 		r[1].Recover(1, head, func() {})
-		require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), c.kept, name)
+		require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1, name)
 	}
 }
 

@@ -19,21 +19,19 @@ func (e Epochs) With(epoch, index uint64) Epochs {
 	return append(slices.Clip(e[max(0, len(e)-2*(keptEpochs-1)):]), epoch, index)
 }
 
-// at returns the epoch of an entry, which is 0 before the first. It is not known if it has been forgotten.
-func (e Epochs) at(index uint64) (epoch uint64, isKnown bool) {
+// at returns the epoch of an entry, or 0 if it is before the first that is remembered.
+func (e Epochs) at(index uint64) uint64 {
 	for i := len(e) - 2; i >= 0; i -= 2 {
 		if e[i+1] <= index {
-			return e[i], true
+			return e[i]
 		}
 	}
-	return 0, len(e) < 2*keptEpochs
+	return 0
 }
 
-// differAt reports whether two logs are known to have an entry from different processes.
-func (e Epochs) differAt(other Epochs, index uint64) bool {
-	own, isKnown := e.at(index)
-	others, isKnownToOther := other.at(index)
-	return isKnown && isKnownToOther && own != others
+// agreeAt reports whether two logs are known to have an entry from the same process.
+func (e Epochs) agreeAt(other Epochs, index uint64) bool {
+	return e.at(index) != 0 && e.at(index) == other.at(index)
 }
 
 // HasEpochs reports whether the list was written at cluster version 11 or later.

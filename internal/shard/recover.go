@@ -28,7 +28,8 @@ func (sh *Shard) Recover(life uint64, head *SavedList, repeatDeletions func()) {
 // IsOfAFork reports whether a head was written by a log that differs from what another has committed, as when old disks
 // have gone on without that one. Recover must not be given such a head. The two may part after their last common cut,
 // and the head would then seem to have all the points of a log that ends there.
-// The terms still tell for entries from before cluster version 11, and for the empty entry with which a term begins.
+// So a head counts as a fork's unless the epochs show that it is none. That loses nothing, since it is then set aside.
+// The terms still tell for the empty entry with which a term begins.
 func (l *SavedList) IsOfAFork(commit uint64, terms []TermStart, epochs Epochs) bool {
 	var own, others uint64
 	index := min(commit, l.Index)
@@ -42,7 +43,7 @@ func (l *SavedList) IsOfAFork(commit uint64, terms []TermStart, epochs Epochs) b
 			others = start.Term
 		}
 	}
-	return epochs.differAt(l.header.Epochs, index) || (own != 0 && others != 0 && own != others)
+	return !epochs.agreeAt(l.header.Epochs, index) || (own != 0 && others != 0 && own != others)
 }
 
 // standsTo reports whether the log has the cut up to which a head is sealed, or else whether it ends before that cut,

@@ -37,7 +37,7 @@ func TestARecoveryKeepsItsPointsThoughAForkHadTheSameTerms(t *testing.T) {
 	require.Len(t, survivor{Shard: r[1].Shard}.times(t, "red", "only here"), 1, "the unsealed point")
 }
 
-func TestEpochsThatAreForgottenShowNoFork(t *testing.T) {
+func TestEpochsThatAreForgottenProveNothing(t *testing.T) {
 	var behind, ahead Epochs
 	for i := range uint64(3 * keptEpochs) {
 		if ahead = ahead.With(100+i, 10*i+1).With(100+i, 10*i+2); i < 5 {
@@ -45,7 +45,8 @@ func TestEpochsThatAreForgottenShowNoFork(t *testing.T) {
 		}
 	}
 	require.Len(t, ahead, 2*keptEpochs)
-	require.False(t, ahead.differAt(behind, 45))
-	require.True(t, ahead.differAt(behind, 30*keptEpochs))
-	require.True(t, behind.differAt(nil, 45), "only one of the two was run at cluster version 11")
+	require.False(t, ahead.agreeAt(behind, 45))
+	require.True(t, behind.With(1, 50).agreeAt(behind, 45))
+	require.False(t, ahead.agreeAt(behind, 30*keptEpochs))
+	require.False(t, behind.agreeAt(nil, 45), "only one of the two was run at cluster version 11")
 }

@@ -1,4 +1,4 @@
-# Tests that asserted L60, V300 and A74
+# Tests that asserted L60, V300, A74 and E527
 
 Each asserted a fault as a limit, or needed that fault for its history.
 
@@ -9,3 +9,6 @@ Each asserted a fault as a limit, or needed that fault for its history.
 | `TestWhatEveryReplicaSealedIntoACopyOfTheBucketOutlastsTheCopy` | It was V300's marked test, on shards without a catalog, where the fix does not act. `TestNothingIsSealedIntoACopyOfTheBucketAtItsOwnAddress` has its history on real nodes, and `TestNothingIsSealedIntoACloneOfTheBucketsVolume` carries the mark |
 | `TestARequestThatWouldFillASmallNodeIsRefused` | It required 413. The test of the same request that was marked for A74 requires that it is stored, and now also reads it back |
 | `TestMoreSeriesThanASmallNodeCanHoldAreNeverAskedToWaitForMemory` | It required 413. `TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory` sends the same requests, requires 503 with `Retry-After`, and that running series are still stored |
+| `TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms` | It required the loss for equal terms. `TestARecoveryTakesNoHeadThatMayBeOfAFork` has its four cases and a fifth, and requires the point in all. A log that is only behind must still get the head, if it has epochs |
+| `TestEpochsThatAreForgottenShowNoFork` | It is `TestEpochsThatAreForgottenProveNothing`, and requires the opposite for a forgotten epoch |
+| The head's oracle in `internal/shard` | Its logs all have epochs now, as every log has that this release has run. It demands that no head of a disk's own log is declined, which a log without epochs can no longer be promised |

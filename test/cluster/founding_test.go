@@ -154,6 +154,25 @@ func TestInitFoundsNoSecondClusterWhileTheFirstRuns(t *testing.T) {
 	f.check(t, rest[0])
 }
 
+func TestInitFoundsNoSecondClusterOnTheMachinesOfOneThatIsDown(t *testing.T) {
+	t.Parallel()
+	c, _, founders, rest := startZoned(t)
+	c.Kill()
+	for _, n := range founders {
+		dropFlags(n, "--cluster-id")
+		require.NoError(t, n.Start())
+	}
+	shell{node: founders[0]}.run(t, "init --wait 2m", 3, "may still have its data")
+
+	// Once no member has a disk, nothing is left to be second to.
+	for _, n := range rest {
+		require.NoError(t, n.Wipe())
+		dropFlags(n, "--cluster-id")
+		require.NoError(t, n.Start())
+	}
+	eventually(t, func(t *assert.CollectT) { shell{node: founders[0]}.run(t, "init --nodes 7 --wait 2m", 0) })
+}
+
 // Without the ID, the calls of the rest could be those of any cluster that once had these addresses.
 func TestFoundersThatReturnEmptyWithoutTheIDWaitUntilOneIsGivenIt(t *testing.T) {
 	t.Parallel()

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -346,14 +347,31 @@ func TestAnotherClustersCallsSwallowNoNode(t *testing.T) {
 	})
 }
 
-func TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes(t *testing.T) {
+func foundWhileTheFirstIsDown(t *testing.T, former Former, wish Wish) (outcome Outcome) {
 	onSite(t, [][]int{nil, {1, 2}, {1, 2}}, func(t *testing.T, s *site) {
 		s.machines[0].cfg.FoundsItself = true
+		s.machines[2].cfg.Former = former
 		s.startAll()
 		s.machines[0].stop()
 		time.Sleep(callerLifetime)
-		require.Equal(t, Outcome{Cluster: 2}, s.machines[1].node.Found(t.Context(), Wish{}))
+		outcome = s.machines[1].node.Found(t.Context(), wish)
 	})
+	return outcome
+}
+
+func TestAClusterCanBeFoundedOnceAnotherHasStoppedCallingItsNodes(t *testing.T) {
+	require.Equal(t, Outcome{Cluster: 2}, foundWhileTheFirstIsDown(t, Former{}, Wish{}), "they were never its members")
+	former := Former{Cluster: 1, Peers: []string{"elsewhere:9500"}}
+	require.Contains(t, foundWhileTheFirstIsDown(t, former, Wish{}).Refusal.Reason, "elsewhere:9500 may still have its data")
+	require.Equal(t, Outcome{Cluster: 2}, foundWhileTheFirstIsDown(t, former, Wish{Beside: true}))
+}
+
+// Members that have lost their whole machines remember nothing.
+func TestInitFoundsNoSecondClusterOnNewMachinesWhileTheFirstIsDown(t *testing.T) {
+	if knownbug.Open(t, "E526", "a second cluster") {
+		return
+	}
+	require.Zero(t, foundWhileTheFirstIsDown(t, Former{}, Wish{}).Cluster, "a second cluster")
 }
 
 func TestAnOnlyMemberLetsOthersJoinOnlyIfAnOldCopyOfItsDiskWouldWait(t *testing.T) {
