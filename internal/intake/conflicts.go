@@ -31,10 +31,14 @@ func (job *write) noteConflicts(item *forward.Item) {
 	if s.ID.IsDelta() {
 		reason, what = limits.ConflictingDeltas, "delta"
 	}
+	var also string
+	if job.rivalry != "" {
+		also = ". Also, " + job.rivalry
+	}
 	job.refuse(&limits.Refusal{Reason: reason, Final: true, Detail: fmt.Sprintf(
 		"series %.300s already has another %s for %s, which stays; give each sender's series a label of its own, "+
 			"and each point a millisecond of its own; for a pair of Prometheus servers, that is the external label "+
-			"which ha_replica_label names, __replica__ by default", s.Labels.WithoutHalf().String(), what, when)})
+			"which ha_replica_label names, __replica__ by default", s.Labels.WithoutHalf().String(), what, when) + also})
 }
 
 // noteRepeats warns of deltas that were taken for a retry, unless it was this node that sent them twice.

@@ -149,7 +149,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
 		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, NormalizeDatadog: s.DatadogNormalizeNames, TagKeys: r.tenant.TagKeys,
-		Reserve: reserve, Verbatim: r.Verbatim,
+		Reserve: reserve, Verbatim: r.Verbatim, JudgesWriters: !r.Backfill,
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -10,15 +11,20 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// noteRivalry refuses the points that a leader has left out because their series have another writer.
+// noteRivalry warns of the series of which a leader has stored some points apart, and gives the item its other ack.
 func (job *write) noteRivalry(item *forward.Item) {
+	rivalry, otherwise := item.Ack.Rivalry()
+	job.rivalry = cmp.Or(job.describeRivalry(item, rivalry), job.rivalry)
+	job.warning = cmp.Or(job.warning, limits.ConflictingSenders+": "+job.rivalry+". Each one's points are stored, and queries show one at a time")
+	item.Ack = otherwise
+}
+
+// describeRivalry has answers warn of the series that an ack names, and says how to keep the first one's writers apart.
+func (job *write) describeRivalry(item *forward.Item, rivalry forward.Rivalry) string {
 	positions := job.locate(nil, item)
 	if len(positions) == 0 {
-		return
+		return ""
 	}
-	rivalry := item.Ack.Rivalry()
-	job.leftOut.Points += rivalry.Points
-	job.leftOut.Histograms += rivalry.Histograms
 	job.widen(&job.rivalled, tenant.ConflictingSenders, positions)
 	job.rivalled.From = min(job.rivalled.From, rivalry.Since)
 	var remedies []string
@@ -28,9 +34,8 @@ func (job *write) noteRivalry(item *forward.Item) {
 	if len(remedies) == 0 {
 		remedies = []string{"something that is no label; give each a label of its own"}
 	}
-	job.refuse(&limits.Refusal{Reason: limits.ConflictingSenders, Final: true, Detail: fmt.Sprintf(
-		"series %.300s has another writer, whose points stay. The two differ in %s",
-		job.sorted[positions[0]].Labels.WithoutHalf().String(), strings.Join(remedies, ". They also differ in "))})
+	return fmt.Sprintf("series %.300s has several writers, which differ in %s",
+		job.sorted[positions[0]].Labels.WithoutHalf().String(), strings.Join(remedies, ". They also differ in "))
 }
 
 // remedy names a difference between two writers, and what would keep it in their series' labels.

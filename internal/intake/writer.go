@@ -160,6 +160,8 @@ type write struct {
 	leftOut Written
 	// warning is as in Written.
 	warning string
+	// rivalry, unless empty, names a series that has several writers, and how they differ.
+	rivalry string
 	// rivalled and repeated are what answers must warn of, if they name any metric.
 	rivalled, repeated tenant.Rejection
 	// created counts the series that were sent with their labels.
@@ -240,6 +242,9 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 		}
 		var throttled string
 		for _, item := range returned {
+			if item.Ack.Outcome == forward.Apart {
+				job.noteRivalry(item)
+			}
 			switch ack := &item.Ack; ack.Outcome {
 			case forward.StaleLayout:
 				failure = errStale
@@ -252,7 +257,7 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 			case forward.Conflict:
 				job.noteConflicts(item)
 			case forward.SecondWriter:
-				job.noteRivalry(item)
+				job.refuseRivalInV11(item)
 			case forward.Repeated:
 				job.noteRepeats(item)
 			case forward.Uncompared:
@@ -286,7 +291,7 @@ func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, 
 // begin splits the sorted series into batches, and encodes them without labels.
 func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
-	job.refusal, job.warning = nil, ""
+	job.refusal, job.warning, job.rivalry = nil, "", ""
 	job.leftOut, job.rivalled, job.repeated = Written{}, tenant.Rejection{}, tenant.Rejection{}
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]

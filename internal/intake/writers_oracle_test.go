@@ -13,10 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -25,7 +28,7 @@ var writerSeeds = flag.Int("writers.seeds", 12, "how many histories to draw of e
 // A likeness is a way in which writers differ that naming drops. They all write the series jobs_count.
 type likeness struct {
 	settings func(*tenant.Settings)
-	// remedy is in the refusal, and most is how many writers can differ so.
+	// remedy is in the warning, and most is how many writers can differ so.
 	remedy string
 	most   int
 	// Either line or otlp spells a point, the latter as a ResourceMetrics.
@@ -102,8 +105,11 @@ type writerHistory struct {
 	startOf func(written) int64
 	// failsOver has the leaders change once.
 	failsOver bool
-	accepted  []written
-	refusals  []string
+	// mayConflict lets a request get 400 for a second value.
+	mayConflict bool
+	accepted    []written
+	// warnings are those of the answers to writes.
+	warnings []string
 }
 
 // ownCounters makes each writer count its own thing, whose value names the writer.
@@ -173,8 +179,45 @@ func (h *writerHistory) send(s sending) response {
 	return response{ResponseRecorder: w}
 }
 
-// play sends all requests, some of them twice, and returns the values of the one series that they have made.
-func (h *writerHistory) play(t *testing.T) []float64 {
+// halves returns the stored points of jobs_count by replica label, and whether a read without that label is marked.
+func (h *writerHistory) halves(t *testing.T, minT, maxT int64) (all map[string][]model.Point, isMarked bool) {
+	owner, _ := h.Tenant(h.id)
+	all = map[string][]model.Point{}
+	selectWith := func(kind labels.MatchType, value string) *shard.Set {
+		set, err := h.nodes[2].store.Select(t.Context(), shard.Selection{
+			Tenant: h.id, Partitions: owner.Layout.Partitions(), MinT: h.began + minT, MaxT: h.began + maxT, ReplicaLabel: "__replica__",
+			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".*jobs_count"), labels.MustNewMatcher(kind, "__replica__", value)},
+		})
+		require.NoError(t, err)
+		return set
+	}
+	for _, kind := range []labels.MatchType{labels.MatchEqual, labels.MatchNotEqual} {
+		set := selectWith(kind, "")
+		for i := range set.Len() {
+			var samples shard.Samples
+			require.NoError(t, set.Read(t.Context(), i, &samples))
+			half := string(set.Labels(i, nil).Get("__replica__"))
+			for n, at := range samples.T {
+				all[half] = append(all[half], model.Point{T: at - h.began, V: samples.V[n]})
+			}
+		}
+		set.Close()
+	}
+	joined := selectWith(labels.MatchRegexp, ".*")
+	defer joined.Close()
+	require.LessOrEqual(t, joined.Len(), 1, "no sum doubles")
+	isMarked, err := joined.HidesRivals(t.Context())
+	require.NoError(t, err)
+	if joined.Len() == 1 && !isMarked {
+		var samples shard.Samples
+		require.NoError(t, joined.Read(t.Context(), 0, &samples))
+		require.Len(t, samples.T, len(slices.Concat(slices.Collect(maps.Values(all))...)), "an answer from %d to %d is short, and not marked", minT, maxT)
+	}
+	return all, isMarked
+}
+
+// play sends all requests, some of them twice. It checks what holds whatever the verdicts were, and returns the halves.
+func (h *writerHistory) play(t *testing.T) map[string][]model.Point {
 	h.sort()
 	var acknowledged []sending
 	failover := h.random.IntN(len(h.sendings))
@@ -183,24 +226,31 @@ func (h *writerHistory) play(t *testing.T) []float64 {
 			h.leadAll(rpc.NodeID(1 + h.random.IntN(3)))
 			time.Sleep(5 * time.Second) // The new leaders hear the intake's heartbeats.
 		}
-		if answer := h.send(s); answer.Code/100 == 2 {
-			h.accepted, acknowledged = append(h.accepted, s.points...), append(acknowledged, s)
-		} else {
-			h.refusals = append(h.refusals, answer.is(t, http.StatusBadRequest, "").Body.String())
+		answer := h.send(s)
+		if said := answer.Body.String() + answer.Header().Get("X-Tidemark-Warning"); strings.Contains(said, "several writers") {
+			h.warnings = append(h.warnings, said)
 		}
-		if len(acknowledged) > 0 && h.random.IntN(8) == 0 {
+		if h.mayConflict && answer.Code == http.StatusBadRequest {
+			require.Contains(t, answer.Body.String(), "conflicting_values")
+			continue
+		}
+		require.Equal(t, 2, answer.Code/100, answer.Body)
+		h.accepted, acknowledged = append(h.accepted, s.points...), append(acknowledged, s)
+		if h.random.IntN(8) == 0 {
 			answer := h.send(acknowledged[h.random.IntN(len(acknowledged))])
 			require.Equal(t, 2, answer.Code/100, "a retry of what was acknowledged: %s", answer.Body)
 		}
 	}
-	all := h.stored(h.id)
-	maps.DeleteFunc(all, func(name string, _ []float64) bool { return !strings.Contains(name, "jobs_count") })
-	require.Len(t, all, 1, "no series is split")
-	stored := slices.Collect(maps.Values(all))[0]
+	halves, _ := h.halves(t, 0, 60*minute)
+	stored := slices.Concat(slices.Collect(maps.Values(halves))...)
 	for _, p := range h.accepted {
-		require.Contains(t, stored, h.value(p), "it was acknowledged")
+		require.Contains(t, stored, model.Point{T: p.t, V: h.value(p)}, "it was acknowledged")
 	}
-	return stored
+	for range 10 {
+		from := h.random.Int64N(15 * minute)
+		h.halves(t, from, from+pick(h.random, 20*second, minute, 5*minute))
+	}
+	return halves
 }
 
 func drawWriters(t *testing.T, test func(*testing.T, *writerHistory)) {
@@ -229,8 +279,8 @@ const second, minute = int64(1000), int64(60_000)
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
-// Wherever the stored series passes from one writer to another, a rate would be wrong, so answers must warn there.
-func TestWritersThatRunAtOnceAreRefusedAndAnswersWarn(t *testing.T) {
+// Wherever a half passes from one writer to another, a rate would be wrong, so answers must warn there.
+func TestWritersThatRunAtOnceAreStoredApartAndAnswersWarn(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		const end = 14 * minute
 		writers := min(h.most, pick(h.random, 2, 2, 2, 3, 12))
@@ -238,62 +288,101 @@ func TestWritersThatRunAtOnceAreRefusedAndAnswersWarn(t *testing.T) {
 			h.stream(w, h.random.Int64N(10)*second+int64(w), end, pick(h.random, 15*second, 15*second, 30*second, minute),
 				pick(h.random, 1, 1, 2), pick(h.random, 0, 0, 300, 40*second))
 		}
-		// Of two spellings in one request, the decoder keeps the first, so those need not settle.
-		settles := true
 		if h.random.IntN(4) == 0 {
 			h.batchTogether()
-			settles = h.remedy != "otlp_translation_strategy"
 		}
 		h.failsOver = h.random.IntN(3) == 0
-		stored := h.play(t)
-		require.NotEmpty(t, h.refusals)
-		require.Contains(t, strings.Join(h.refusals, ""), h.remedy)
-		lateSwitches := 0
+		stored := h.play(t)[""]
+		require.Contains(t, strings.Join(h.warnings, ""), h.remedy)
 		for i := 1; i < len(stored); i++ {
-			if int(stored[i]/1e7) == int(stored[i-1]/1e7) {
+			if int(stored[i].V/1e7) == int(stored[i-1].V/1e7) {
 				continue
 			}
-			at := int64(stored[i]) % 1e7
+			at := stored[i].T
 			// The catalog's note also lasts for five minutes more.
 			warning := h.rejections[h.id].Affecting("", h.began+at-5*minute, h.began+at)
 			require.NotNil(t, warning, "writers are mixed at %d ms without a warning", at)
 			require.Equal(t, tenant.ConflictingSenders, warning.Why())
-			if at > 6*minute && at < end-2*minute {
-				lateSwitches++
-			}
+			require.Less(t, at, 6*minute, "the series has settled on one writer, and a failover changes nothing: %v", stored)
 		}
-		if settles && !h.failsOver {
-			require.LessOrEqual(t, lateSwitches, 1, "the series has settled on one writer: %v", stored)
+	})
+}
+
+func TestTwoWritersAtOnePaceMixOnlyAtTheFirstSwitch(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, pick(h.random, 40*second, 8*minute), 15*second, 1, 0)
+		}
+		for _, p := range h.play(t)[""][1:] {
+			require.True(t, p.V > 2e7 || p.T > 5*minute, "the first writer is back in the series at %d", p.T)
 		}
 	})
 }
 
 // One writer sends all its points, and only then the other. That is a single switch.
-func TestAHistoryThatInterleavesWithAnothersIsRefusedAndAnswersWarn(t *testing.T) {
+func TestAHistoryThatInterleavesWithAnothersIsStoredApartAndAnswersWarn(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		for w := range 2 {
 			h.stream(w, h.random.Int64N(10)*second+int64(w), 4*minute, pick(h.random, 10*second, 30*second), pick(h.random, 1, 3, 100), int64(w)*10*minute)
 		}
-		ofSecond := slices.DeleteFunc(h.play(t), func(v float64) bool { return v < 2e7 })
-		require.Contains(t, strings.Join(h.refusals, ""), "conflicting_senders")
+		ofSecond := slices.DeleteFunc(h.play(t)[""], func(p model.Point) bool { return p.V < 2e7 })
+		require.Contains(t, strings.Join(h.warnings, ""), "conflicting_senders")
 		require.LessOrEqual(t, len(ofSecond), 10)
 		require.NotNil(t, h.rejections[h.id].Affecting("", h.began, h.began))
 	})
 }
 
-func (h *writerHistory) requireAllAccepted(t *testing.T) {
+// Writers, times, values and the order of arrival are all drawn at random, and so, in effect, are the verdicts.
+func TestNoVerdictCostsASample(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.value = func(p written) float64 { return float64(p.t * 7919 % 13) }
+		lag := pick(h.random, 1, 30*second, 20*minute)
+		for at := int64(0); at < 15*minute; at += pick(h.random, second, 10*second, 10*second, minute) {
+			h.stream(h.random.IntN(min(h.most, 3)), at, at+1, second, 1, h.random.Int64N(lag))
+		}
+		if h.random.IntN(2) == 0 {
+			h.batchTogether()
+		}
+		h.failsOver = h.random.IntN(2) == 0
+		h.play(t)
+	})
+}
+
+func TestOfTwoValuesForOneMillisecondTheSecondIsRefusedThoughItsWriterIsApart(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.mayConflict = true
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 4*minute, 10*second, 1, 0)
+		}
+		// Each also writes some of the other's times, a little or much later.
+		for _, s := range slices.Clone(h.sendings) {
+			if p := s.points[0]; h.random.IntN(4) == 0 {
+				h.sendings = append(h.sendings, sending{s.at + pick(h.random, 1, 3*minute), []written{{1 - p.writer, p.t}}})
+			}
+		}
+		h.play(t)
+		require.Len(t, h.accepted, 2*24)
+	})
+}
+
+func (h *writerHistory) requireNoneApart(t *testing.T) {
 	h.failsOver = h.random.IntN(3) == 0
-	h.play(t)
-	require.Empty(t, h.refusals)
+	require.Len(t, h.play(t), 1)
+	require.Empty(t, h.warnings)
 	require.Empty(t, h.rejections[h.id])
 }
 
-func TestSuccessorsAndRollbacksAreNotRefused(t *testing.T) {
+func TestSuccessorsAndRollbacksGoOnWithTheirSeries(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		order := pick(h.random, []int{0, 1}, []int{0, 1, 0}, []int{0, 1, 0, 1}, h.random.Perm(h.most))
 		from := int64(0)
 		for i, w := range order {
-			to := from + pick(h.random, 10*second, 40*second, 3*minute)
+			// A writer that is back after one point or two cannot be told from one that has never left.
+			shortest := 30 * second
+			if !slices.Contains(order[i+1:], order[max(0, i-1)]) {
+				shortest = 10 * second
+			}
+			to := from + pick(h.random, shortest, 40*second, 3*minute)
 			// The first may work off a backlog while its successor runs.
 			lag := int64(0)
 			if i == 0 && len(order) == 2 {
@@ -302,45 +391,61 @@ func TestSuccessorsAndRollbacksAreNotRefused(t *testing.T) {
 			h.stream(w, from, to, 10*second, 1, lag)
 			from = to
 		}
-		if h.remedy != "otlp_translation_strategy" && h.random.IntN(3) == 0 { // One request may not have two spellings.
+		if h.random.IntN(3) == 0 {
 			h.batchTogether()
 		}
-		h.requireAllAccepted(t)
+		h.requireNoneApart(t)
 	})
 }
 
-func TestReportersOfOneCounterAreNotRefused(t *testing.T) {
+func TestReportersOfOneCounterShareItsSeries(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		h.value = oneCounter
 		for w := range 2 {
 			h.stream(w, int64(w)*3*second, 8*minute, 15*second, pick(h.random, 1, 3), pick(h.random, 0, 50*second))
 		}
-		h.requireAllAccepted(t)
+		h.requireNoneApart(t)
 	})
 }
 
-func TestMirrorsAreNotRefused(t *testing.T) {
+func TestMirrorsShareTheirSeries(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		h.value = func(p written) float64 { return float64(p.t * 7919 % 1009) }
 		for w := range 2 {
-			h.stream(w, 0, 8*minute, 10*second, pick(h.random, 1, 1, 4), pick(h.random, 0, 0, 50*second))
+			h.stream(w, 0, pick(h.random, 5*minute, 8*minute), 10*second, pick(h.random, 1, 1, 4), pick(h.random, 0, 0, 50*second))
 		}
 		for i := range h.sendings {
 			h.sendings[i].at += h.random.Int64N(second)
 		}
-		h.requireAllAccepted(t)
+		if h.random.IntN(3) == 0 {
+			h.batchTogether()
+		}
+		h.requireNoneApart(t)
 	})
 }
 
-func TestALockPassesOnWhenItsHolderEnds(t *testing.T) {
+func TestTheMarkEndsOnceOneWriterIsLeft(t *testing.T) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		ends := h.random.IntN(2)
 		h.stream(ends, int64(ends), 2*minute, 10*second, 1, 0)
-		h.stream(1-ends, int64(1-ends), 4*minute, 10*second, 1, 0)
+		h.stream(1-ends, int64(1-ends), 10*minute, 10*second, 1, 0)
 		h.play(t)
-		for at := 2*minute + 20*second; at < 4*minute; at += 10 * second {
-			require.Contains(t, h.accepted, written{1 - ends, at + int64(1-ends)})
+		halves, isMarked := h.halves(t, 7*minute+20*second, 10*minute)
+		require.False(t, isMarked)
+		require.Len(t, halves[""], 16)
+	})
+}
+
+func TestReportersOfOneCounterShareItAgainAfterAWrongVerdict(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.value = func(p written) float64 { return float64((p.t + 19*minute) % (20 * minute)) } // It restarts, and does not say so.
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 9*minute, 15*second, 1, 0)
 		}
+		require.Len(t, h.play(t), 2)
+		halves, isMarked := h.halves(t, 7*minute, 9*minute)
+		require.False(t, isMarked)
+		require.Len(t, halves[""], 16)
 	})
 }
 
@@ -355,8 +460,27 @@ func TestWritersAreToldApartBesideSeriesThatALimitLeavesOut(t *testing.T) {
 		for i := range 20 {
 			h.send(sending{points: []written{{i % 2, int64(i) * second}}}).is(t, http.StatusBadRequest, "")
 		}
-		stored := c.stored("team")
-		require.Len(t, stored[`{__name__="x_y"}`], 20)
-		require.Len(t, stored[`{__name__="all_jobs_count"}`], 12)
+		require.Len(t, c.stored("team")[`{__name__="x_y"}`], 20)
+		halves, _ := h.halves(t, 0, minute)
+		require.Len(t, halves[""], 11)
+		require.Len(t, slices.Concat(slices.Collect(maps.Values(halves))...), 20)
+	})
+}
+
+// A node of the last release would read a second writer's half, and not mark its answer.
+func TestNoWriterIsStoredApartUntilTheUpgradeIsFinalized(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.unfinalized.Store(true)
+		h := &writerHistory{cluster: c, likeness: likenesses()["field"], id: "team", began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		for i := range 10 {
+			if answer := h.send(sending{points: []written{{i % 2, int64(i) * second}}}); i > 0 && i%2 == 0 {
+				answer.is(t, http.StatusBadRequest, "conflicting_senders")
+			} else {
+				answer.is(t, http.StatusNoContent, "")
+			}
+		}
+		halves, _ := h.halves(t, 0, minute)
+		require.Len(t, halves, 1)
+		require.NotNil(t, h.rejections[h.id].Affecting("", h.began, h.began))
 	})
 }

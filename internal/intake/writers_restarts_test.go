@@ -24,10 +24,28 @@ func TestAProcessMayRestartBehindSeveralGateways(t *testing.T) {
 		}
 		h.restartEvery(pick(h.random, 10*second, 30*second, 70*second, 4*minute))
 		gateways := min(h.most, 2+h.random.IntN(2))
+		// After an outage, a Collector sends its queue in any order (E163).
+		lag := pick(h.random, 1, 2*minute)
 		for at := int64(0); at < 8*minute; at += 10 * second {
-			h.stream(h.random.IntN(gateways), at, at+1, second, 1, 0)
+			h.stream(h.random.IntN(gateways), at, at+1, second, 1, h.random.Int64N(lag))
 		}
-		h.requireAllAccepted(t)
+		h.requireNoneApart(t)
+	})
+}
+
+// OTLP marks a restart at an unknown time by a point that starts at its own time (E162).
+func TestARestartsFirstPointMayStartAtItsOwnTime(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.otlp == nil {
+			return
+		}
+		life := pick(h.random, 40*second, 70*second, 4*minute)
+		h.restartEvery(life)
+		h.startOf = func(p written) int64 { return p.t / life * life }
+		for i := range int64(48) {
+			h.stream(int(i%2), i*10*second, i*10*second+1, second, 1, 0)
+		}
+		h.requireNoneApart(t)
 	})
 }
 
@@ -48,7 +66,7 @@ func TestAProcessThatKeepsRestartingMayReturn(t *testing.T) {
 		for from := int64(0); from < 8*minute; from += life {
 			h.stream(h.random.IntN(2), from, from+life, 10*second, 1, 0)
 		}
-		h.requireAllAccepted(t)
+		h.requireNoneApart(t)
 	})
 }
 
@@ -63,8 +81,7 @@ func TestStartTimesExcuseNoWritersThatRunAtOnce(t *testing.T) {
 		for w := range 2 {
 			h.stream(w, int64(w)*3*second, 6*minute, interval, 1, 0)
 		}
-		h.play(t)
-		require.Greater(t, len(h.refusals), 30)
+		require.Less(t, len(h.play(t)[""]), 2*36-30)
 	})
 }
 

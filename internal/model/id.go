@@ -150,6 +150,7 @@ func (h Hasher) id(l Labels) (id SeriesID, ofOrigin uint64) {
 			ofOrigin |= rankBits
 			id.Hi = id.Hi&^rankBits | xxh3.HashSeed(value, h.seed)&rankBits | halfBit
 			id.Lo ^= id.scrambledRank()
+			id = id.OfRival(rivalIn(value))
 		}
 	}
 	return id, ofOrigin

@@ -83,7 +83,7 @@ func (m *metrics) observe(o Options, c Coverage, s Stats, err error) {
 		class = "background"
 	}
 	switch {
-	case err == nil && c.Complete:
+	case err == nil && (c.Complete || c.LacksOnlySecondWriters()): // The cluster has done all that it can.
 		outcome = "complete"
 	case err == nil:
 		outcome = "incomplete"

@@ -152,8 +152,16 @@ type Coverage struct {
 	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
 	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
 	DisputedLabel string
+	// SecondWriters, unless it is empty, is the warning that the answer has one writer's points of a series that had several.
+	// Background work has none, since a rule would otherwise stop for as long as both write.
+	SecondWriters string
 	// MayOverlap says that a pair's series began or ended among too many to find out which replaced which.
 	MayOverlap bool
+}
+
+// LacksOnlySecondWriters reports whether an answer is incomplete for no other reason than SecondWriters.
+func (c *Coverage) LacksOnlySecondWriters() bool {
+	return c.SecondWriters != "" && len(c.Missing) == 0 && c.Uncopied == "" && c.RecoveredAt == 0
 }
 
 // A LaggingSeries is a series and its watermark.

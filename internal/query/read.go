@@ -343,6 +343,9 @@ func (r *read) cover(q *scan.Request, reply *scan.Reply) {
 	r.noteUnwitnessed(reply.Work.Unwitnessed)
 	r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
 	r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && q.Estimates())
+	if reply.Work.Rivals && !r.options.Background {
+		r.noteSecondWriters()
+	}
 	// No target gives its own series a reserved name.
 	if label := r.tenant.Settings.HAReplicaLabel; reply.Work.Disputed && !strings.HasPrefix(label, "__") {
 		r.coverage.DisputedLabel = label

@@ -2,9 +2,11 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
@@ -41,4 +43,14 @@ func (r *read) noteRejection(t *scan.Task) {
 	if found != nil {
 		r.coverage.Rejection = found
 	}
+}
+
+// noteSecondWriters marks a read that has chosen between the writers of a series.
+func (r *read) noteSecondWriters() {
+	remedy := "once the tenant has a ha_replica_label, a selector can name either"
+	if label := r.replicaLabel(); label != "" {
+		remedy = fmt.Sprintf(`select {%[1]s=""} for the first, and {%[1]s=~"%[2]s.+"} for the others`, label, model.RivalPrefix)
+	}
+	r.coverage.Complete = false
+	r.coverage.SecondWriters = "incomplete: several senders write one series, and the answer shows one of them at a time; " + remedy
 }

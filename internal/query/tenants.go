@@ -122,7 +122,7 @@ func (c *Coverage) include(id string, other *Answer) {
 	c.Recovered, c.RecoveredAt = union(c.Recovered, other.Recovered), max(c.RecoveredAt, other.RecoveredAt)
 	c.MayOverlap = c.MayOverlap || other.MayOverlap
 	c.ExpiredUntil, c.DisputedLabel = max(c.ExpiredUntil, other.ExpiredUntil), cmp.Or(c.DisputedLabel, other.DisputedLabel)
-	c.Uncopied = cmp.Or(c.Uncopied, other.Uncopied)
+	c.Uncopied, c.SecondWriters = cmp.Or(c.Uncopied, other.Uncopied), cmp.Or(c.SecondWriters, other.SecondWriters)
 	if c.ByTenant == nil {
 		c.ByTenant = map[string]TenantWarnings{}
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // A leader asks these of its shard before it proposes a batch. Each takes the serial numbers that Identify has given.
@@ -31,6 +32,8 @@ type WriterChange struct {
 	IsNew  bool
 	Kept   uint32
 	Newest int64
+	// NewestOf is Newest for another series of the tenant, and false if that is not in memory. It lasts as long as the call.
+	NewestOf func(model.SeriesID) (int64, bool)
 }
 
 // SwapWriters compares the writer of each series with the one that it has kept. Where they differ, decide returns what
@@ -40,17 +43,31 @@ func (sh *Shard) SwapWriters(name string, serials []uint64, writers []uint32, de
 		kept := sh.table.Writers()
 		kept.Lock()
 		defer kept.Unlock()
+		var newestOf func(model.SeriesID) (int64, bool)
 		for n, slot := range slots {
 			switch i := first + n; {
 			case writers[i] == 0 || kept.Has(slot, writers[i]): // If the slot is another series' by now, the batch is sent again.
 			case !sh.table.Holds(slot, t.number, serials[i]):
 				decide(WriterChange{Position: i, IsNew: true})
 			default:
+				if newestOf == nil {
+					newestOf = sh.newestIn(t)
+				}
 				w := kept.At(slot)
-				*w = decide(WriterChange{Position: i, Kept: *w, Newest: sh.table.Newest(slot)})
+				*w = decide(WriterChange{Position: i, Kept: *w, Newest: sh.table.Newest(slot), NewestOf: newestOf})
 			}
 		}
 	})
+}
+
+func (sh *Shard) newestIn(t *tenant) func(model.SeriesID) (int64, bool) {
+	return func(id model.SeriesID) (int64, bool) {
+		slot, ok := sh.table.Find(t.number, id, seriestable.NoSlot)
+		if !ok {
+			return 0, false
+		}
+		return sh.table.Newest(slot), true
+	}
 }
 
 // OldPoints returns the open period, and the positions of the series with a point whose time an earlier period may have

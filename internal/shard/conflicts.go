@@ -112,17 +112,6 @@ func (sh *Shard) DropSecondValues(ctx context.Context, tenant string, batch []mo
 	return found, nil
 }
 
-// FindRepeats returns, by position, the times for which the shard has the same values as some series of a batch.
-func (sh *Shard) FindRepeats(ctx context.Context, tenant string, batch []model.Series, positions []int) (map[int][]int64, error) {
-	repeats := map[int][]int64{}
-	_, err := sh.compare(ctx, tenant, batch, positions, comparison{observe: func(position int, t int64, sent sample, s standing) {
-		if s == stands && !sent.isStale() {
-			repeats[position] = append(repeats[position], t)
-		}
-	}})
-	return repeats, err
-}
-
 // ReadSpans returns, by position, what the shard has for some series of a batch, from the first of their times to the last.
 // A histogram is given by its count.
 func (sh *Shard) ReadSpans(ctx context.Context, tenant string, batch []model.Series, positions []int) (map[int][]model.Point, error) {

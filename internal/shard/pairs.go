@@ -35,6 +35,8 @@ type pairs struct {
 	starts []int32
 	// hasSeveralSenders is false if all the series have one rank.
 	hasSeveralSenders bool
+	// hasRivals says that some half is a second writer's.
+	hasRivals bool
 	// witnesses makes them when they are first needed.
 	witnesses func() *Witnesses
 }
@@ -233,6 +235,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 	}
 	set.pairs = &pairs{starts: starts, witnesses: sync.OnceValue(set.newWitnesses)}
 	set.pairs.hasSeveralSenders = slices.ContainsFunc(halves, func(h int32) bool { return f.incarnations[h].id.Rank() != f.incarnations[halves[0]].id.Rank() })
+	set.pairs.hasRivals = slices.ContainsFunc(halves, func(h int32) bool { return f.incarnations[h].id.IsRival() })
 	for i, history := range histories {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withHistory(halves, history)}
 	}

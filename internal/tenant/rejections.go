@@ -23,7 +23,7 @@ type Causes uint8
 const (
 	// Chosen says that the tenant's settings reject new series.
 	Chosen Causes = 1 << iota
-	// ConflictingSenders says that series had several writers, of which all but one were refused.
+	// ConflictingSenders says that series had several writers, of which all but one were stored apart.
 	ConflictingSenders
 	// RepeatedDeltas says that deltas were taken for retries, although no request is known to have failed.
 	RepeatedDeltas
@@ -116,7 +116,7 @@ func (r Rejection) Warning() string {
 	}
 	if r.Why()&ConflictingSenders != 0 {
 		texts = append(texts, fmt.Sprintf("points of %s may be missing or mixed up %s, because several senders write one series; "+
-			"the 400 conflicting_senders in their logs says how to keep them apart", r.metrics(), span))
+			"the warning conflicting_senders in the answers to their writes says how to keep them apart", r.metrics(), span))
 	}
 	if r.Why()&RepeatedDeltas != 0 {
 		texts = append(texts, fmt.Sprintf("counts of %s may be too low %s, because equal deltas of one time were taken for retries; "+

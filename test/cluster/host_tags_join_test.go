@@ -181,6 +181,7 @@ func TestTwoSpellingsOfATagDoNotTakeTurnsInOneGauge(t *testing.T) {
 		said += d.settled("POST", "/datadog/api/v1/series", fmt.Sprintf(gauge, []string{"env:prod", "Env:Prod"}[i%2], began+i, 100*(i%2))).body
 	}
 	require.Contains(t, said, "conflicting_senders")
+	require.NotContains(t, said, "errors")
 }
 
 func TestAPathOfDatadogsThatIsNotServedSaysWhatToDo(t *testing.T) {
@@ -221,4 +222,18 @@ func TestAnExportAndItsImportKeepTheHostsTags(t *testing.T) {
 	shell{node: n}.run(t, "import --tenant copy "+folder, 0)
 	d := datadogTeam{t, n.URL, []string{"X-Scope-OrgID", "copy"}}
 	require.Equal(t, map[string]string{"[env:prod]": "50"}, d.ask(`sum by (env) (queue{role="db"})`, now))
+}
+
+func TestAGaugeThatHasASecondWriterKeepsItsHostsTags(t *testing.T) {
+	t.Parallel()
+	n, began := start(t, 1).Nodes[0], time.Now().Unix()-20
+	d := datadogTeam{t: t, url: n.URL}
+	d.announce("a", "region:eu")
+	for i := range int64(12) {
+		const gauge = `{"series": [{"metric": "queue", "host": "a", "tags": [%q], "points": [[%d, 5]]}]}`
+		a := d.settled("POST", "/datadog/api/v1/series", fmt.Sprintf(gauge, []string{"env:prod", "Env:Prod"}[i%2], began+i))
+		require.Equal(t, http.StatusAccepted, a.status, a.body)
+	}
+	require.Equal(t, 5.0, markedValue(t, n, `sum(queue{region="eu"})`, began+12))
+	require.Equal(t, 5, pointsIn(t, n, "default", `queue{region="eu", __replica__!=""}[1h]`))
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/localcluster"
@@ -18,9 +20,8 @@ import (
 type likeness struct {
 	settings, resource, scope, point string
 	byBucket                         bool
-	// apart is the setting that keeps the difference, and mayBeRefused lets a write get 400.
-	apart        string
-	mayBeRefused bool
+	// apart is the setting that keeps the difference.
+	apart string
 	// oneCounter says that both report the same thing.
 	oneCounter bool
 }
@@ -44,29 +45,25 @@ func likenesses() map[string]likeness {
 }
 
 // send writes a counter that rises by one a second. Each sender's is at another height, unless oneCounter is set.
-func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) (refusal string) {
+func (l likeness) send(t *testing.T, n *localcluster.Node, sender int, began, second int64) (warning string) {
 	value, at := int64(sender)*1000+second, (began+second)*1e9
 	if l.oneCounter {
 		value = 1000 + second
 	}
 	if l.byBucket {
 		a := postUntilFinal(t, fmt.Sprint(n.URL, "/api/v2/write?bucket=b", sender), fmt.Sprintf("requests,a=1,z=1 total=%d %d", value, at))
-		return l.refusalIn(t, a)
+		return warningIn(t, a)
 	}
 	export := fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [%s]}, "scopeMetrics": [{"scope": {%s},
 		"metrics": [{"name": "requests_total", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
 		"dataPoints": [{"attributes": [%s], "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`, l.resource, l.scope, l.point, at, value)
-	return l.refusalIn(t, postUntilFinal(t, n.URL+"/v1/metrics", strings.ReplaceAll(export, "#", fmt.Sprint(sender)), "Content-Type", "application/json"))
+	return warningIn(t, postUntilFinal(t, n.URL+"/v1/metrics", strings.ReplaceAll(export, "#", fmt.Sprint(sender)), "Content-Type", "application/json"))
 }
 
-func (l likeness) refusalIn(t *testing.T, a answer) string {
-	if l.mayBeRefused && a.status == http.StatusBadRequest {
-		require.Contains(t, a.body, "conflicting_senders")
-		return a.body
-	}
+func warningIn(t *testing.T, a answer) string {
 	require.Equal(t, 2, a.status/100, a.body)
 	require.NotContains(t, a.body, "rejectedDataPoints")
-	return ""
+	return a.body + a.header.Get("X-Tidemark-Warning")
 }
 
 // takeTurns has two senders write from one second to another.
@@ -129,12 +126,11 @@ func TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries(t *testing.T) {
 	t.Parallel()
 	n, began, l := start(t, 1).Nodes[0], time.Now().Unix()-200, likenesses()["buckets"]
 	l.configure(t, n)
-	l.mayBeRefused = true
 	l.takeTurns(t, n, began, 0, 150)
-	l.settings, l.mayBeRefused = l.apart, false
+	l.settings = l.apart
 	l.configure(t, n)
 	l.takeTurns(t, n, began, 150, 180)
-	require.Equal(t, 2.0, instantValue(t, n.URL, "count(requests_total)"))
+	require.Equal(t, 2.0, markedValue(t, n, "count(requests_total)", time.Now().Unix()))
 }
 
 func TestASenderWithoutAScopeIsNotNamedByItsNeighbours(t *testing.T) {
@@ -173,30 +169,63 @@ func warningsOf(t *testing.T, n *localcluster.Node, expr string) string {
 	return strings.Join(decode[struct{ Warnings []string }](t, call("GET", n.URL+"/api/v1/query?query="+url.QueryEscape(expr), "")).Warnings, "\n")
 }
 
+// markedValue is instantValue for an answer that is incomplete for its second writers.
+func markedValue(t *testing.T, n *localcluster.Node, expr string, at int64) float64 {
+	r := decode[struct {
+		Data     struct{ Result []struct{ Value [2]any } }
+		Tidemark struct{ Complete bool }
+		Warnings []string
+	}](t, call("GET", fmt.Sprint(n.URL, "/api/v1/query?time=", at, "&query=", url.QueryEscape(expr)), ""))
+	require.False(t, r.Tidemark.Complete)
+	require.Contains(t, r.Warnings[0], "incomplete: several senders")
+	require.Len(t, r.Data.Result, 1, expr)
+	v, err := strconv.ParseFloat(r.Data.Result[0].Value[1].(string), 64)
+	require.NoError(t, err)
+	return v
+}
+
 // Each sender keeps to a node of its own, so only the series' leader sees both (T627, Y640, A10, T732).
-func TestOneOfTwoSendersInTurnsIsRefusedUntilASettingKeepsThemApart(t *testing.T) {
+func TestOneOfTwoSendersInTurnsIsStoredApartUntilASettingKeepsThemApart(t *testing.T) {
 	t.Parallel()
 	for name, l := range likenesses() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodes, began := start(t, 3).Nodes, time.Now().Unix()-400
 			l.configure(t, nodes...)
-			l.mayBeRefused = true
-			var refusals []string
+			var warnings []string
 			for at := int64(0); at < 240; at += 15 {
-				refusals = append(refusals, l.send(t, nodes[0], 1, began, at), l.send(t, nodes[1], 2, began, at+1))
+				warnings = append(warnings, l.send(t, nodes[0], 1, began, at), l.send(t, nodes[1], 2, began, at+1))
 			}
-			require.Empty(t, strings.Join(refusals[:4], ""), "the first switches look like a restart and its rollback")
-			require.Contains(t, refusals[len(refusals)-2]+refusals[len(refusals)-1], strings.Split(l.apart, `"`)[1])
-			require.InDelta(t, 1, instantValue(t, nodes[2].URL, "sum(rate(requests_total[1m]))", fmt.Sprint("time=", began+225)), 0.01)
+			require.NotContains(t, warnings[0]+warnings[1], "conflicting_senders", "the first switch looks like a restart")
+			require.Contains(t, warnings[len(warnings)-2], strings.Split(l.apart, `"`)[1])
+			for selector, want := range map[string]int{`{__replica__=""}`: 17, `{__replica__=~"second-writer-.+"}`: 15} {
+				require.Equal(t, want, pointsIn(t, nodes[2], "default", "requests_total"+selector+"[1h]"))
+				require.NotContains(t, warningsOf(t, nodes[2], "requests_total"+selector+"[1h]"), "incomplete")
+			}
+			for _, expr := range []string{"requests_total", "requests_total[1h]", "sum(rate(requests_total[10m]))", "requests_total[10m:1m]"} {
+				require.Contains(t, warningsOf(t, nodes[2], expr), "incomplete: several senders write one series")
+			}
+			require.InDelta(t, 1, markedValue(t, nodes[2], "sum(rate(requests_total[1m]))", began+225), 0.01)
 			require.Contains(t, warningsOf(t, nodes[2], "rate(requests_total[10m])"), "rejected: points of requests_total may be missing or mixed up")
 			require.NotContains(t, warningsOf(t, nodes[2], "other"), "rejected")
 
-			l.settings, l.mayBeRefused = l.apart, false
+			l.settings = l.apart
 			l.configure(t, nodes...)
 			l.takeTurns(t, nodes[0], began, 240, 390)
 			requireBothRates(t, nodes[0], began+380)
-			require.Equal(t, 2.0, instantValue(t, nodes[0].URL, "count(requests_total)"))
+			require.Equal(t, 2.0, markedValue(t, nodes[0], "count(requests_total)", time.Now().Unix()))
 		})
 	}
+}
+
+// The answers that a rule reads would be marked for as long as both write, and it must page all the same.
+func TestARuleGoesOnOverASeriesThatHasASecondWriter(t *testing.T) {
+	t.Parallel()
+	n, began, l := start(t, 1).Nodes[0], time.Now().Unix()-100, likenesses()["versions"]
+	l.takeTurns(t, n, began, 0, 90)
+	const group = "{name: g, interval: 1s, rules: [{record: senders, expr: count(requests_total)}]}"
+	require.Equal(t, http.StatusAccepted, call("POST", n.URL+"/prometheus/config/v1/rules/shop", group).status)
+	eventually(t, func(c *assert.CollectT) {
+		assert.Contains(c, call("GET", n.URL+"/api/v1/query?query=senders", "").body, `,"1"]`)
+	})
 }

@@ -19,17 +19,18 @@ func exportJSON(t *testing.T, n *localcluster.Node, body string) bool {
 	return a.status == http.StatusOK && !strings.Contains(a.body, "rejectedDataPoints")
 }
 
-// A gauge cannot show that it is one thing, so turns alone lock it (A7).
+// A gauge cannot show that it is one thing, so a return alone parts it (A7).
 func TestTwoSpellingsInSeparateRequestsShareNoSeries(t *testing.T) {
 	t.Parallel()
 	n, began := start(t, 1).Nodes[0], time.Now().Unix()-200
 	team{t, n.URL, "default"}.must("PUT", "/admin/tenants/default", `{"otlp_translation_strategy": "UnderscoreEscapingWithSuffixes"}`)
 	const gauge = `{"name": %q, "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asInt": %d}]}}`
 	for i := range int64(12) {
-		require.Equal(t, i < 2, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a.b", (began+15*i)*1e9, 1))))
+		require.True(t, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a.b", (began+15*i)*1e9, 1))))
 		require.True(t, exportJSON(t, n, exportOf(fmt.Sprintf(gauge, "a_b", (began+15*i+1)*1e9, 2))))
 	}
-	require.Equal(t, 3.0, instantValue(t, n.URL, "sum(changes(a_b[1h]))"))
+	require.Equal(t, 1.0, instantValue(t, n.URL, `sum(changes(a_b{__replica__=""}[1h]))`), "only the first switch is mixed")
+	require.Equal(t, 11, pointsIn(t, n, "default", `a_b{__replica__!=""}[1h]`))
 	require.Contains(t, warningsOf(t, n, "a_b"), "conflicting_senders")
 }
 

@@ -172,6 +172,9 @@ func (r *response) whyIncomplete() string {
 }
 
 func incomplete(c *query.Coverage) string {
+	if c.LacksOnlySecondWriters() {
+		return c.SecondWriters
+	}
 	if len(c.Missing) == 0 && c.Uncopied != "" {
 		return c.Uncopied
 	}

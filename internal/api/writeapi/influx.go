@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
@@ -33,10 +34,19 @@ func bucketOf(query url.Values) string {
 	return strings.TrimSuffix(bucket, "/autogen")
 }
 
+// answerStored puts a warning in a header, since 204 has no body.
+func answerStored(w http.ResponseWriter, e *exchange) {
+	if warning := e.written.Warning; warning != "" {
+		quoted := strconv.QuoteToASCII(warning) // It has the sender's own text.
+		w.Header().Set("X-Tidemark-Warning", quoted[1:len(quoted)-1])
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
 func answerInflux2(w http.ResponseWriter, e *exchange) {
 	err := e.err
 	if err == nil {
-		w.WriteHeader(http.StatusNoContent)
+		answerStored(w, e)
 		return
 	}
 	status := prepareFailure(w, err)
@@ -56,7 +66,7 @@ func answerInflux1(w http.ResponseWriter, e *exchange) {
 	w.Header().Set("X-Influxdb-Version", influxVersion)
 	err := e.err
 	if err == nil {
-		w.WriteHeader(http.StatusNoContent)
+		answerStored(w, e)
 		return
 	}
 	status := prepareFailure(w, err)

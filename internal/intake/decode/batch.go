@@ -75,6 +75,8 @@ type Rules struct {
 	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
 	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
 	Verbatim bool
+	// JudgesWriters says that the series' variants will reach the leaders, which keep two writers of one series apart.
+	JudgesWriters bool
 	// Filter, if set, drops series without an error.
 	Filter Filter
 	// Reserve, if set, is called as the Builder grows.

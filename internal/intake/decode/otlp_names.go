@@ -159,9 +159,9 @@ func sumOfPairs(pairs []pair) (sum uint64) {
 }
 
 // isMerged reports whether translation has made a series the same as an earlier one of the request. shared is
-// sumOfPairs of its labels that are not among own.
+// sumOfPairs of its labels that are not among own. It leaves those series to the leaders that they will judge.
 func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
-	if d.names == nil {
+	if d.names == nil || (d.b.rules.JudgesWriters && !d.delta) {
 		return false
 	}
 	labels := shared + sumOfPairs(own)

@@ -56,9 +56,8 @@ func (d *otlpDecoder) setVariant(kind variant.Kind) {
 	if d.delta {
 		return
 	}
-	// Some senders repeat each point's own time as its start, which says nothing.
 	if d.b.stream.Start = int64(d.origin.Start / 1e6); d.b.stream.Start >= d.t {
-		d.b.stream.Start = 0
+		d.b.stream.Start = variant.OwnTime
 	}
 	resource := d.dropped.pid + d.hidden
 	// Gateways may give one sender's points different attributes. A gauge could not show that it is still one thing.

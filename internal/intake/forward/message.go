@@ -49,7 +49,7 @@ func (c Class) connClass() rpc.Class {
 // An Outcome says what became of a batch.
 type Outcome byte
 
-// The outcomes. Only after Stored, Conflict, Repeated or SecondWriter is all that counts of a batch in the log.
+// The outcomes. Only after Stored, Conflict, Repeated, SecondWriter or Apart is all that counts of a batch in the log.
 const (
 	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
@@ -85,8 +85,10 @@ const (
 	// that count. Only a live batch gets this answer, and none before cluster version 10.
 	Uncompared
 	// SecondWriter says that the batch is stored, but for the points of some series that have another writer. Only a batch
-	// with variants gets this answer.
+	// with variants gets this answer, and only at cluster version 11.
 	SecondWriter
+	// Apart says that some series have several writers, whose points have been stored apart. It wraps the batch's other outcome.
+	Apart
 
 	numOutcomes
 )
@@ -97,7 +99,7 @@ func (o Outcome) mayFollowStoring() bool { return o == notLeader || o == unavail
 // An Ack is a leader's answer about one batch.
 type Ack struct {
 	Outcome Outcome
-	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict, Repeated or SecondWriter is about.
+	// Series are the positions, rising, of the series that UnknownSeries, NoMemory, Conflict, Repeated, SecondWriter or Apart is about.
 	Series []int
 	// Detail explains NoMemory, Throttled, Malformed, Outdated and Uncompared. See also Loss and Rivalry.
 	Detail string

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -11,17 +12,18 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// Two kinds of point must not enter the log: a second writer's, and one that loses to a value of an earlier period. The
-// latter would be read once that value's block was lost. Nearly every batch is known at once to have neither. The
-// others are screened: compared with the shard in the background, and proposed alone without such points.
+// Two kinds of point must not enter the log as they are: a second writer's, and one that loses to a value of an earlier
+// period. The latter would be read once that value's block was lost. Nearly every batch is known at once to have neither.
+// The others are screened: compared with the shard in the background, changed, and proposed alone.
 
 // A screening is what an admitted batch knows of that.
 type screening struct {
 	// period was open when the batch was admitted, or is 0 if it is not compared. old is as Shard.OldPoints returns it.
 	period uint64
 	old    []int
-	// refusals are the judge's, by position.
-	refusals map[int]refusal
+	// verdicts are the judge's, by position. Once they have been carried out, parted is set in their place.
+	verdicts map[int]*variant.Verdict
+	parted   *parting
 	// dropped is nil unless points have been taken out.
 	dropped *dropped
 }
@@ -29,26 +31,30 @@ type screening struct {
 // dropped describes the points that screening has taken out of a batch.
 type dropped struct {
 	secondValues shard.Conflicts
-	// rivalled are the positions of the series that had a second writer's points.
-	rivalled []int
-	rivalry  Rivalry
 	// uncompared, unless empty, says why the points behind the watermark were taken out.
 	uncompared string
 }
 
-func (s *screening) needsScreening() bool { return len(s.old)+len(s.refusals) > 0 }
+func (s *screening) needsScreening() bool { return len(s.old)+len(s.verdicts) > 0 }
 
 // proposeScreened screens a batch in the background, and proposes what is left of it.
 func (h *AppendHandler) proposeScreened(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
 	alone := []admittedBatch{t}
 	go h.workOn(alone, r, func() {
-		switch failure := h.screen(ctx, replica, &t); {
+		t, failure := &alone[0], (*Ack)(nil)
+		if len(t.verdicts) > 0 {
+			failure = h.partWriters(ctx, replica, t)
+		}
+		if failure == nil && len(t.old) > 0 {
+			failure = h.screen(ctx, replica, t)
+		}
+		switch {
 		case failure != nil:
 			h.finish(alone, *failure, r)
 		case t.newSeries > 0:
-			h.proposeLater(ctx, replica, t.data, t, r)
+			h.proposeLater(ctx, replica, t.data, *t, r)
 		default:
-			h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
+			h.propose(ctx, replica, [][]byte{t.data}, alone, r)
 		}
 	})
 }
@@ -62,16 +68,10 @@ func (h *AppendHandler) screen(ctx context.Context, replica *partition.Replica, 
 	var d dropped
 	compare := func(ctx context.Context, queue *scheduler.Queue) *Ack {
 		failure := h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
-			if len(t.refusals) > 0 {
-				if err := h.dropRivals(ctx, replica, &p, t.refusals, &d); err != nil {
-					return err
-				}
-				t.refusals = nil
-			}
 			d.secondValues, err = replica.Shard().DropSecondValues(ctx, p.Tenant, p.Series, t.old)
 			return err
 		})
-		if failure != nil && failure.NeedsLostBlock() && len(t.refusals) == 0 {
+		if failure != nil && failure.NeedsLostBlock() {
 			// The points may be all that is left of that block. Reading back fails as well, so none of them is refused for good.
 			return nil
 		}
@@ -91,56 +91,33 @@ func (h *AppendHandler) screen(ctx context.Context, replica *partition.Replica, 
 			}
 		}
 	}
-	if failure == nil && (len(d.secondValues.Series)+len(d.rivalled) > 0 || d.uncompared != "") {
+	if failure == nil && (len(d.secondValues.Series) > 0 || d.uncompared != "") {
 		t.data, t.dropped = encodeAgain(&p), &d
 	}
 	return failure
 }
 
-// dropUncompared takes out the points behind the watermark of the series that are yet to be compared, and those that the
-// judge has refused. Their sender will be asked to send them again.
+// dropUncompared takes out the points behind the watermark of the series that are yet to be compared.
+// Their sender will be asked to send them again.
 func (h *AppendHandler) dropUncompared(replica *partition.Replica, p *batch.Batch, t *admittedBatch) (ok bool) {
 	owner, ok := h.cfg.Tenant(p.Tenant)
 	if !ok {
 		return false
 	}
-	for i, r := range t.refusals {
-		dropPoints(&p.Series[i], func(n int, _ int64) bool { return r.refuses(n) })
-	}
-	t.refusals = nil
 	mark := replica.Mark(owner)
 	t.old = slices.DeleteFunc(t.old, func(i int) bool {
 		s := &p.Series[i]
-		dropPoints(s, func(_ int, at int64) bool { return at <= mark })
+		s.Points = slices.DeleteFunc(slices.Clone(s.Points), func(p model.Point) bool { return p.T <= mark })
+		s.Histograms = slices.DeleteFunc(slices.Clone(s.Histograms), func(h model.Histogram) bool { return h.T <= mark })
 		return len(s.Points)+len(s.Histograms) == 0
 	})
 	return true
 }
 
-// dropPoints takes points out of a series, and counts them. n counts its floats, followed by its histograms.
-func dropPoints(s *model.Series, drops func(n int, at int64) bool) (dropped Loss) {
-	kept := model.Series{ID: s.ID, Labels: s.Labels}
-	for n, p := range s.Points {
-		if drops(n, p.T) {
-			dropped.Points++
-		} else {
-			kept.Points = append(kept.Points, p)
-		}
-	}
-	for n, h := range s.Histograms {
-		if drops(len(s.Points)+n, h.T) {
-			dropped.Histograms++
-		} else {
-			kept.Histograms = append(kept.Histograms, h)
-		}
-	}
-	*s = kept
-	return dropped
-}
-
 // amend returns the ack of a batch, given the ack of what screening has left of it.
-func (s *screening) amend(ack Ack) Ack {
-	d := s.dropped
+func (s *screening) amend(ack Ack) Ack { return s.parted.amend(s.dropped.amend(ack)) }
+
+func (d *dropped) amend(ack Ack) Ack {
 	if d == nil || (ack.Outcome != Stored && ack.Outcome != Repeated && ack.Outcome != Conflict) {
 		return ack
 	}
@@ -156,10 +133,5 @@ func (s *screening) amend(ack Ack) Ack {
 		series = slices.Compact(slices.Sorted(slices.Values(slices.Concat(series, ack.Series))))
 		loss.Points, loss.Histograms = loss.Points+later.Points, loss.Histograms+later.Histograms
 	}
-	if len(d.rivalled) == 0 {
-		return Ack{Outcome: Conflict, Series: series, Detail: loss.encode()}
-	}
-	rivalry := d.rivalry
-	rivalry.Points, rivalry.Histograms = rivalry.Points+loss.Points, rivalry.Histograms+loss.Histograms
-	return Ack{Outcome: SecondWriter, Series: d.rivalled, Detail: rivalry.encode()}
+	return Ack{Outcome: Conflict, Series: series, Detail: loss.encode()}
 }

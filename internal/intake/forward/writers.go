@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -15,38 +14,62 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// The judge may fill a hundredth of a node's memory, up to 128 MiB.
-const memoryPerContest, mostContests = 100 * variant.BytesPerContest, 128 << 10
+// The leader moves a second writer's points to a half of their series, within their batch. So they are stored by the same
+// entry as the rest, and the intake hears of them only in the ack, which still counts series as the intake sent them.
 
-// A Rivalry describes the points of a batch that were refused because their series have another writer.
+// The judge may fill a hundredth of a node's memory, up to 128 MiB.
+const memoryPerContest, mostContests = 100 * variant.BytesPerContest, 128 << 20 / variant.BytesPerContest
+
+// A Rivalry describes the series of a batch that have several writers.
 type Rivalry struct {
 	// Since is when the writers of any of those series may have begun to mix.
 	Since int64
-	// Points and Histograms count all that the batch has lost, for any reason.
-	Points, Histograms int
-	// Holder has the first series that the ack names, and Rival was refused it.
+	// Holder has the first series that the ack names, and Rival has written it too.
 	Holder, Rival variant.Variant
 }
 
-func (r Rivalry) encode() string {
-	return string(codec.AppendVarints(nil, r.Since, int64(r.Points), int64(r.Histograms), int64(r.Holder), int64(r.Rival)))
-}
-
-// Rivalry returns that of a SecondWriter.
-func (a *Ack) Rivalry() Rivalry {
+// Rivalry returns that of an Apart, and the ack that the batch would have had otherwise.
+func (a *Ack) Rivalry() (_ Rivalry, otherwise Ack) {
 	r := codec.NewReader([]byte(a.Detail))
-	return Rivalry{r.Varint(), int(r.Varint()), int(r.Varint()), variant.Variant(r.Varint()), variant.Variant(r.Varint())}
+	rivalry := Rivalry{r.Varint(), variant.Variant(r.Varint()), variant.Variant(r.Varint())}
+	if _, otherwise = readAck(r); r.Finish() != nil {
+		otherwise = Ack{Outcome: Uncompared, Detail: "the answer of its leader cannot be read"}
+	}
+	return rivalry, otherwise
 }
 
-// A refusal has its points in rising order.
-type refusal struct{ *variant.Refusal }
-
-func (r refusal) refuses(n int) bool {
-	_, found := slices.BinarySearch(r.Points, n)
-	return found
+// A parting is what has been made of a batch for its second writers.
+type parting struct {
+	// origins has, for each series of the new batch, its position in the one that was sent.
+	origins []int
+	// rivalled are the positions there of the series that have several writers.
+	rivalled []int
+	rivalry  Rivalry
+	// refused is what a v11Refusal counts.
+	refused Loss
 }
 
-// judgeWriters sets t.refusals for the batch in s. A series whose variant is its last one costs a comparison.
+// amend returns the ack of the batch that was sent, given that of the new one.
+func (p *parting) amend(ack Ack) Ack {
+	if p == nil {
+		return ack
+	}
+	positions := make([]int, len(ack.Series))
+	for n, i := range ack.Series {
+		positions[n] = p.origins[i]
+	}
+	ack.Series = slices.Compact(positions)
+	switch {
+	case len(p.rivalled) == 0 || (ack.Outcome != Stored && ack.Outcome != Repeated && ack.Outcome != Conflict):
+		return ack
+	case p.refused != Loss{}:
+		return p.v11Refusal(ack)
+	}
+	detail := codec.AppendVarints(nil, p.rivalry.Since, int64(p.rivalry.Holder), int64(p.rivalry.Rival))
+	return Ack{Outcome: Apart, Series: p.rivalled, Detail: string(appendAck(detail, 0, ack))}
+}
+
+// judgeWriters sets t.verdicts for the batch in s. A series whose variant is its last one costs a comparison.
 func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte, s *scratch, t *admittedBatch) *Ack {
 	if len(variants) == 0 {
 		return nil
@@ -61,84 +84,147 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 	}
 	replica.Shard().SwapWriters(p.Tenant, s.serials, s.writers, func(c shard.WriterChange) uint32 {
 		i := c.Position
-		keep, refused := h.judge.Decide(variant.Case{
+		keep, verdict := h.judge.Decide(variant.Case{
 			Key:  variant.Key{Partition: replica.ID(), Series: p.Series[i].ID},
 			Sent: &p.Series[i], Stream: s.variants.Series[i], Mixed: s.variants.Mixed[i],
-			IsNew: c.IsNew, Kept: c.Kept, Newest: c.Newest, Term: s.term, Now: h.cfg.Clock.Mono(),
+			IsNew: c.IsNew, Kept: c.Kept, Newest: c.Newest, NewestOf: c.NewestOf, Term: s.term, Now: h.cfg.Clock.Mono(),
 		})
-		if refused != nil {
-			if t.refusals == nil {
-				t.refusals = map[int]refusal{}
+		if verdict != nil {
+			if t.verdicts == nil {
+				t.verdicts = map[int]*variant.Verdict{}
 			}
-			t.refusals[i] = refusal{refused}
+			t.verdicts[i] = verdict
 		}
 		return keep
 	})
 	return nil
 }
 
-// dropRivals takes the refused points out of a batch, but for those that the shard has already. Such a point is a retry, or,
-// if its variant has not stored it, shows that the two writers mirror each other. After an error the batch is unchanged.
-func (h *AppendHandler) dropRivals(ctx context.Context, replica *partition.Replica, p *batch.Batch, refusals map[int]refusal, d *dropped) error {
-	positions := slices.Sorted(maps.Keys(refusals))
-	refused := make([]model.Series, len(p.Series))
-	for i, r := range refusals {
-		refused[i] = p.Series[i]
-		dropPoints(&refused[i], func(n int, _ int64) bool { return !r.refuses(n) })
+// partWriters carries out a batch's verdicts, and admits the result in its place, since the halves may be new series.
+// If that fails it returns the ack, and t then holds nothing more than before.
+func (h *AppendHandler) partWriters(ctx context.Context, replica *partition.Replica, t *admittedBatch) *Ack {
+	var p batch.Batch
+	if err := p.Decode(t.data); err != nil {
+		return &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
-	repeats, err := replica.Shard().FindRepeats(ctx, p.Tenant, refused, positions)
-	if err != nil {
+	if failure := h.settle(ctx, replica, t, &p); failure != nil {
+		return failure
+	}
+	parted := part(&p, t.verdicts)
+	if h.cfg.Replicas.ClusterVersion().WritesV11() {
+		parted.refuseInV11(&p)
+	}
+	h.releaseMemory(*t)
+	t.bytes, t.reserved = 0, 0
+	s := h.scratch.Get().(*scratch)
+	defer h.scratch.Put(s)
+	again, refusal := h.admit(replica, t.class, encodeAgain(&p), nil, s)
+	if refusal != nil {
+		return new(parted.amend(*refusal))
+	}
+	again.position, again.class, again.age, again.reachedAfter, again.parted = t.position, t.class, t.age, t.reachedAfter, parted
+	*t = again
+	return nil
+}
+
+// settle completes the verdicts that need the shard.
+func (h *AppendHandler) settle(ctx context.Context, replica *partition.Replica, t *admittedBatch, p *batch.Batch) *Ack {
+	var wanted []model.Series
+	var positions []int
+	firsts := map[int]int{}
+	for i, v := range t.verdicts {
+		halves, minT, maxT := v.Needs()
+		firsts[i] = len(wanted)
+		for _, half := range halves {
+			positions = append(positions, len(wanted))
+			wanted = append(wanted, model.Series{ID: p.Series[i].ID.OfRival(half), Points: []model.Point{{T: minT}, {T: maxT}}})
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	queue := h.readingBack
+	if h.mayStayUncompared(replica, *t) {
+		late, cancel := boundLateRead(ctx)
+		defer cancel()
+		ctx, queue = late, h.readingBackLate
+	}
+	var spans map[int][]model.Point
+	failure := h.readShard(ctx, replica, t, queue, func(ctx context.Context) (err error) {
+		spans, err = replica.Shard().ReadSpans(ctx, p.Tenant, wanted, positions)
 		return err
+	})
+	// Nothing can be mixed with the points of a lost block.
+	if failure != nil && !failure.NeedsLostBlock() {
+		return failure
 	}
-	cleared, err := clearDoubts(ctx, replica, p.Tenant, refused, refusals)
-	if err != nil {
-		return err
-	}
-	d.rivalry.Since = math.MaxInt64
-	for _, i := range positions {
-		if cleared[i] {
-			continue
+	for i, v := range t.verdicts {
+		halves, _, _ := v.Needs()
+		stored := map[model.Rival][]model.Point{}
+		for n, half := range halves {
+			stored[half] = spans[firsts[i]+n]
 		}
-		r, repeated := refusals[i], slices.Sorted(slices.Values(repeats[i]))
-		if len(repeated) > 0 && repeated[len(repeated)-1] > r.StoredUntil {
-			h.judge.NoteMirror(variant.Key{Partition: replica.ID(), Series: p.Series[i].ID})
-			continue
-		}
-		loss := dropPoints(&p.Series[i], func(n int, at int64) bool {
-			_, isRepeat := slices.BinarySearch(repeated, at)
-			return r.refuses(n) && !isRepeat
-		})
-		if loss == (Loss{}) {
-			continue
-		}
-		if d.rivalled = append(d.rivalled, i); len(d.rivalled) == 1 {
-			d.rivalry.Holder, d.rivalry.Rival = r.Holder, r.Rival
-		}
-		d.rivalry.Since = min(d.rivalry.Since, r.Since)
-		d.rivalry.Points, d.rivalry.Histograms = d.rivalry.Points+loss.Points, d.rivalry.Histograms+loss.Histograms
+		v.Settle(stored)
 	}
 	return nil
 }
 
-// clearDoubts returns the positions of the doubted series whose points do not interleave with the shard's. It changes those series.
-func clearDoubts(ctx context.Context, replica *partition.Replica, tenant string, refused []model.Series, refusals map[int]refusal) (map[int]bool, error) {
-	var doubted []int
-	for i, r := range refusals {
-		if !r.IsDoubt {
+// part replaces each series that has a verdict by those of its halves that get points.
+func part(p *batch.Batch, verdicts map[int]*variant.Verdict) *parting {
+	parted := &parting{rivalry: Rivalry{Since: math.MaxInt64}}
+	series := make([]model.Series, 0, len(p.Series)+len(verdicts))
+	for i, s := range p.Series {
+		v := verdicts[i]
+		if v == nil {
+			series, parted.origins = append(series, s), append(parted.origins, i)
 			continue
 		}
-		s := &refused[i]
-		s.Points = append(s.Points, r.Earlier...)
-		for _, h := range s.Histograms {
-			s.Points = append(s.Points, model.Point{T: h.T, V: model.HistogramCount(h.Data)})
+		halves := byHalf(s, v.Halves)
+		for _, half := range slices.Sorted(maps.Keys(halves)) {
+			series, parted.origins = append(series, *halves[half]), append(parted.origins, i)
 		}
-		slices.SortFunc(s.Points, func(a, b model.Point) int { return cmp.Compare(a.T, b.T) })
-		s.Histograms, doubted = nil, append(doubted, i)
+		if v.Rival == 0 {
+			continue
+		}
+		if parted.rivalled = append(parted.rivalled, i); len(parted.rivalled) == 1 {
+			parted.rivalry.Holder, parted.rivalry.Rival = v.Holder, v.Rival
+		}
+		parted.rivalry.Since = min(parted.rivalry.Since, v.Since)
 	}
-	stored, err := replica.Shard().ReadSpans(ctx, tenant, refused, doubted)
-	cleared := map[int]bool{}
-	for _, i := range doubted {
-		cleared[i] = !refusals[i].Interleaves(refused[i].Points, stored[i])
+	p.Series = series
+	parted.mergeTwins(p)
+	return parted
+}
+
+// mergeTwins leaves each ID once in a batch. Rivals of two replicas of a pair may have got one number, and so one half.
+func (p *parting) mergeTwins(b *batch.Batch) {
+	first, kept := map[model.SeriesID]int{}, 0
+	for i, s := range b.Series {
+		if at, seen := first[s.ID]; seen {
+			into := &b.Series[at]
+			into.Points, into.Histograms = slices.Concat(into.Points, s.Points), slices.Concat(into.Histograms, s.Histograms)
+			continue
+		}
+		if s.ID.IsRival() {
+			first[s.ID] = kept
+		}
+		b.Series[kept], p.origins[kept] = s, p.origins[i]
+		kept++
 	}
-	return cleared, err
+	b.Series = b.Series[:kept]
+}
+
+func byHalf(s model.Series, of []model.Rival) map[model.Rival]*model.Series {
+	halves := map[model.Rival]*model.Series{}
+	for n, r := range of {
+		if halves[r] == nil {
+			halves[r] = &model.Series{ID: s.ID.OfRival(r), Labels: s.Labels.OfRival(r)}
+		}
+		if half := halves[r]; n < len(s.Points) {
+			half.Points = append(half.Points, s.Points[n])
+		} else {
+			half.Histograms = append(half.Histograms, s.Histograms[n-len(s.Points)])
+		}
+	}
+	return halves
 }

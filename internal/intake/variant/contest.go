@@ -1,239 +1,260 @@
 package variant
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 const (
-	// Window is the time within which switches count, and for which a contest outlasts its last rival. It goes by the
+	// Window is for how long a difference between writers counts, and a silent holder keeps its series. It goes by the
 	// points' own times, so a backlog is judged as it would have been on time.
 	Window = 5 * time.Minute
 	window = int64(Window / time.Millisecond)
-	// switchesToLock leaves room for a restart and its rollback.
-	switchesToLock = 3
-	// A lock passes to a rival once its holder has missed so many of that rival's writes.
-	missesToPass = 2
-	mostWriters  = 8
+	// A writer may return mostReturns times, if the holder has had turnPoints in a row. That is a rollback and a second try.
+	mostReturns, turnPoints = 2, 3
+	// mirrorCredit is how often a writer may be ahead of its mirror before the two must agree again.
+	mirrorCredit = 3
+
+	mostWriters, mostRecent = 8, 12
+	never                   = math.MinInt64 / 2
 )
 
 // A sample has a point's time, and its value or its histogram's count.
 type sample struct {
 	t int64
 	v float64
-}
-
-// A run is consecutive points that one variant sends for one series in one request.
-type run struct {
-	variant     Variant
-	start       int64
-	first, last sample
-	// ends says that all are stale markers.
-	ends bool
-	// twin says that another variant has a point for one of their times in the same request.
-	twin bool
+	// start is when its writer began to measure, or 0.
+	start  int64
+	writer uint32
+	half   model.Rival
 }
 
 // A writer is what a contest knows of one variant.
 type writer struct {
 	variant Variant
-	// since is the time of its first known point, and last is the latest that it has sent.
-	since int64
-	last  sample
-	// anchor is an earlier point, which is kept until a writer that lags has come past it.
-	anchor sample
-	// storedUntil is the time of the latest point that it was let store.
-	storedUntil int64
-	// misses counts its refused writes since the holder's last.
-	misses int
-}
-
-// A change is a switch from one writer to another.
-type change struct {
-	at int64
-	// returns says that the writer had had the series before, and differs that it is not reporting the other's counter.
-	returns, differs bool
+	// last is the time of its latest point, and apartUntil that of the latest that went apart.
+	last, apartUntil int64
+	// hasCounted says that a point of its present life has been judged beside another writer's.
+	hasCounted bool
+	// hadOwnTime says that its last point's start was OwnTime.
+	hadOwnTime bool
+	credit     int8
 }
 
 // A contest is the state of a series that has had several variants lately.
 type contest struct {
-	// writers begins with the present one.
+	// holder writes the series itself, since heldSince, and is 0 until that is known. heldUntil is that series' newest time.
+	holder               Variant
+	heldSince, heldUntil int64
+	// streak counts the holder's points since it took over, and returns the takeovers that passed for rollbacks.
+	streak, returns int
+	// isSplit says that all but the holder go apart. It ends once no two have differed for a window.
+	isSplit    bool
+	differedAt int64
+
 	writers []writer
-	// changes are the latest switches, of which the last is the newest.
-	changes [switchesToLock]change
-	count   int
-	// hasRival says that another variant than the first has been heard.
-	hasRival, locked bool
-	backlog          backlog
+	// recent has every sample after floor, in order of time. Only the shard knows of earlier ones.
+	recent []sample
+	floor  int64
+	// halves are the latest that points have gone to.
+	halves  []model.Rival
+	backlog backlog
 	// since and newest bound the times of all writers' points. rivalAt is what newest was when a rival was last heard.
 	since, newest, rivalAt int64
+	hasRival               bool
 }
 
-// newContest takes the variant that a series had, of which only the ID is known, and the time of its newest point.
-func newContest(former Variant, newest int64) *contest {
-	first := writer{variant: former, since: newest, last: sample{newest, math.NaN()}, storedUntil: newest}
-	first.anchor = first.last
-	return &contest{writers: append(make([]writer, 0, 2), first), since: newest, newest: newest, rivalAt: newest}
+// newContest takes the variant that a series had, of which at most the ID is known, and the time of its newest point.
+func newContest(former Variant, newest, first int64) *contest {
+	since := max(newest, first-window)
+	c := &contest{holder: former, heldSince: since, heldUntil: newest, floor: newest, differedAt: never, since: since, newest: since, rivalAt: since}
+	if former != 0 {
+		c.writers = append(make([]writer, 0, 2), writer{variant: former, last: newest, apartUntil: never, hasCounted: true})
+		c.recent = append(make([]sample, 0, 2), sample{t: newest, v: math.NaN(), writer: former.ID()})
+	}
+	return c
 }
 
-func (c *contest) present() *writer { return &c.writers[0] }
-
-// isOverAt reports whether the present writer has had the series to itself for long enough.
+// isOverAt reports whether the holder has had the series to itself for long enough.
 func (c *contest) isOverAt(t int64) bool { return t-c.rivalAt > window }
 
-func (c *contest) find(v Variant) int {
-	return slices.IndexFunc(c.writers, func(w writer) bool { return w.variant.ID() == v.ID() })
+func (c *contest) differsLately() bool { return c.newest-c.differedAt <= window }
+
+func (c *contest) find(id uint32) *writer {
+	if i := slices.IndexFunc(c.writers, func(w writer) bool { return w.variant.ID() == id }); i >= 0 {
+		return &c.writers[i]
+	}
+	return nil
 }
 
-func (c *contest) storedUntil(v Variant) int64 {
-	if i := c.find(v); i >= 0 {
-		return c.writers[i].storedUntil
+// writerOf notes a point's writer, and settles the point's start.
+func (c *contest) writerOf(p *point) *writer {
+	w := c.find(p.writer)
+	if w == nil {
+		if len(c.writers) == mostWriters {
+			// The earliest writers are kept while they live, so that some are seen to return however many take turns.
+			gone := slices.IndexFunc(c.writers, func(w writer) bool { return c.newest-w.last > window })
+			if gone < 0 {
+				gone = mostWriters - 1
+			}
+			c.writers = slices.Delete(c.writers, gone, gone+1)
+		}
+		c.writers = append(c.writers, writer{last: never, apartUntil: never})
+		w = &c.writers[len(c.writers)-1]
 	}
-	return math.MaxInt64
+	hasOwnTime := p.start == OwnTime
+	if hasOwnTime && w.hadOwnTime {
+		p.start = 0
+	} else if hasOwnTime {
+		p.start = p.t
+	}
+	// After a restart, a writer's return does not show that it has run beside another.
+	w.hasCounted = w.hasCounted && p.start <= w.last
+	if w.variant = p.variant; p.t > w.last {
+		w.last, w.hadOwnTime = p.t, hasOwnTime
+	}
+	return w
 }
 
-// admit reports whether a run may be stored.
-func (c *contest) admit(r run) bool {
-	c.newest = max(c.newest, r.last.t)
-	i := c.find(r.variant)
-	if i >= 0 {
-		c.writers[i].variant = r.variant
+// A placing is what a contest has found of one point.
+type placing struct {
+	half model.Rival
+	// isUnseen says that only the shard knows which half has its millisecond, and isDoubted whether it lies among another's.
+	isUnseen, isDoubted bool
+	// twin, unless 0, has sent another value for that millisecond.
+	twin Variant
+}
+
+// place says where a point is to be stored. own is its writer's half, and isLive says that the shard has that.
+func (c *contest) place(p point, own model.Rival, isLive func() bool) placing {
+	c.newest = max(c.newest, p.t)
+	c.isSplit = c.isSplit && c.differsLately()
+	w := c.writerOf(&p)
+	if p.writer != c.holder.ID() && w.apartUntil == never && isLive() {
+		c.isSplit, c.differedAt, w.apartUntil = true, c.newest, p.t
 	}
-	// After a restart, neither a writer's return nor the fall of its counter shows that another runs beside it.
-	if restarted := i >= 0 && r.start > c.writers[i].last.t && !r.ends; restarted && i == 0 {
-		c.present().since, c.present().anchor = r.first.t, r.first
-	} else if restarted && !c.locked {
-		c.writers, i = slices.Delete(c.writers, i, i+1), -1
+	if c.holder == 0 && w.apartUntil == never {
+		c.holder, c.heldSince = p.variant, p.t
 	}
-	if i == 0 {
-		c.store(r)
-		return true
+	if p.writer == c.holder.ID() {
+		c.holder = p.variant
+	} else {
+		c.hasRival, c.rivalAt = true, c.newest
 	}
-	c.hasRival, c.rivalAt = true, c.newest
+	at, isTaken := slices.BinarySearchFunc(c.recent, p.t, func(s sample, t int64) int { return cmp.Compare(s.t, t) })
 	switch {
-	case r.last.t < c.since || (r.last.t < c.present().since && !c.locked): // It is the backlog of a predecessor.
-		if i > 0 {
-			c.writers[i].storedUntil = max(c.writers[i].storedUntil, r.last.t)
-		}
-		return true
-	case r.ends:
-		return !c.locked
-	case !r.twin && r.last == c.present().last:
-		c.unlock() // It is a mirror.
-		return true
-	case i < 0:
-		return c.admitNew(r)
-	case c.locked:
-		return c.admitRival(i, r)
-	case r.last.t <= c.writers[i].last.t: // It is a retry.
-		return true
+	case p.stale && c.isSplit && p.writer != c.holder.ID(): // It may end only its own half.
+		return placing{half: own}
+	case p.stale:
+		return placing{}
+	case isTaken:
+		return c.meet(p, w, c.recent[at])
+	case p.t <= c.floor:
+		return c.placeOld(p, w, own)
 	}
-	return c.switchTo(i, r, true)
+	if c.goesApart(p, w, at) {
+		p.half = c.setApart(p, w, own)
+	} else {
+		c.heldUntil = max(c.heldUntil, p.t)
+	}
+	w.hasCounted = true
+	if c.recent = slices.Insert(c.recent, at, p.sample); len(c.recent) > mostRecent {
+		c.floor = c.recent[0].t
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
+	return placing{half: p.half}
 }
 
-// store notes a run of the present writer.
-func (c *contest) store(r run) {
-	w := c.present()
-	if r.ends || r.last.t < w.last.t {
-		return
-	}
-	if r.last.t > w.last.t {
-		for i := range c.writers {
-			c.writers[i].misses = 0
-		}
-	}
-	w.last, w.storedUntil = r.last, r.last.t
-	if math.IsNaN(w.anchor.v) {
-		w.anchor = r.last
-	}
-}
-
-// admitNew lets a variant take over, unless the series is locked and has more writers than can be told apart.
-func (c *contest) admitNew(r run) bool {
-	if len(c.writers) == mostWriters {
-		// The earliest writers are kept while they live, so that some are seen to return however many take turns.
-		gone := slices.IndexFunc(c.writers[1:], func(w writer) bool { return c.newest-w.last.t > window })
-		if gone < 0 && c.locked {
-			return false
-		}
-		if gone < 0 {
-			gone = len(c.writers) - 2
-		}
-		c.writers = slices.Delete(c.writers, gone+1, gone+2)
-	}
-	c.writers = append(c.writers, writer{variant: r.variant, since: r.first.t, last: r.last, anchor: r.first, storedUntil: r.first.t - 1})
-	c.since = min(c.since, r.first.t)
-	return c.switchTo(len(c.writers)-1, r, false)
-}
-
-// admitRival refuses a run, unless the holder of the lock seems to have ended.
-func (c *contest) admitRival(i int, r run) bool {
-	w := &c.writers[i]
-	if r.last.t <= w.last.t {
-		return false
-	}
-	if w.last = r.last; r.last.t > c.present().last.t {
-		w.misses++
-	}
-	if w.misses <= missesToPass {
-		return false
-	}
-	// The lock stays, for the former holder may only be slower.
-	c.promote(i, r)
-	return true
-}
-
-// switchTo gives the series to another writer, and locks it if that is one switch too many. The lock goes to the writer
-// that is ahead, since one that lags may only be a mirror.
-func (c *contest) switchTo(i int, r run, returns bool) bool {
-	former := c.present().last
-	differs := differ(r.variant.Kind(), former, r.first)
-	if anchor := &c.present().anchor; anchor.t <= r.first.t {
-		differs = differs || differ(r.variant.Kind(), *anchor, r.first)
-		*anchor = former
-	}
-	copy(c.changes[:], c.changes[1:])
-	c.changes[switchesToLock-1] = change{c.newest, returns, differs}
-	c.count++
-	if c.locked = c.locked || r.twin || c.takesTurns(); c.locked && r.last.t <= former.t {
-		c.writers[i].last = r.last
-		return false
-	}
-	c.promote(i, r)
-	return true
-}
-
-// takesTurns reports whether the latest switches show writers that run at once. A process that keeps restarting never returns.
-func (c *contest) takesTurns() bool {
-	const last = switchesToLock - 1
-	return c.count >= switchesToLock && c.newest-c.changes[0].at <= window && c.changes[last].returns && c.changes[last-1].returns &&
-		slices.ContainsFunc(c.changes[:], func(s change) bool { return s.differs })
-}
-
-// promote makes a writer the present one. The others keep their order, and the former one goes last.
-func (c *contest) promote(i int, r run) {
-	w, former := c.writers[i], c.writers[0]
-	c.writers = append(slices.Delete(c.writers, i, i+1), former)
-	c.writers[0] = w
-	c.present().last = sample{t: math.MinInt64}
-	c.store(r)
-}
-
-func (c *contest) unlock() { c.locked, c.count = false, 0 }
-
-// differ reports whether two points of different writers cannot be taken for one counter's.
-func differ(kind Kind, a, b sample) bool {
-	if b.t < a.t {
-		a, b = b, a
-	}
+// meet places a point whose millisecond is taken. It is a retry, a mirror's, or a second value.
+func (c *contest) meet(p point, w *writer, first sample) placing {
+	other := c.find(first.writer)
 	switch {
+	case first.writer == p.writer:
+	case first.v == p.v || math.IsNaN(first.v):
+		if w.credit = mirrorCredit; other != nil {
+			other.credit = mirrorCredit
+		}
+	case other != nil:
+		return placing{half: first.half, twin: other.variant}
+	}
+	return placing{half: first.half}
+}
+
+// placeOld places a point that is older than the recent ones.
+func (c *contest) placeOld(p point, w *writer, own model.Rival) placing {
+	isRival := p.writer != c.holder.ID()
+	if p.t <= w.apartUntil || (isRival && c.isSplit && (w.apartUntil != never || p.t >= c.since)) {
+		if isRival && p.t > w.apartUntil {
+			c.differedAt = c.newest // Nothing shows that it does not.
+		}
+		return placing{half: c.setApart(p, w, own), isUnseen: true}
+	}
+	// A gauge's predecessor that fills in its own gaps would look like a second writer.
+	isPredecessor := p.t < c.heldSince && (w.hasCounted || p.variant.Kind() == Gauge)
+	isDoubted := (isRival && !isPredecessor && w.credit == 0) || c.backlog.reaches(p)
+	return placing{isUnseen: isDoubted || len(c.halves) > 0, isDoubted: isDoubted}
+}
+
+// goesApart judges a point that is to be the recent one at some position. It may give the series to the point's writer.
+func (c *contest) goesApart(p point, w *writer, at int) bool {
+	var before, after sample
+	if at > 0 {
+		before = c.recent[at-1]
+	}
+	if at < len(c.recent) {
+		after = c.recent[at]
+	}
+	isOthers := func(s sample) bool { return s.writer != 0 && s.writer != p.writer }
+	kind := p.variant.Kind()
+	if (isOthers(before) && differ(kind, before, p.sample)) || (isOthers(after) && differ(kind, p.sample, after)) {
+		c.differedAt = c.newest
+	}
+	holder := c.find(c.holder.ID())
+	switch {
+	case p.writer == c.holder.ID():
+		c.streak++
+		return false
+	case p.t-c.heldUntil > window:
+		c.isSplit = false
+	case w.credit > 0 && holder != nil && holder.credit > 0:
+		w.credit--
+	case c.isSplit:
+		return true
+	case p.t < c.heldUntil: // It is a predecessor's backlog, unless another has written on both sides of it.
+		return c.differsLately() && isOthers(before) && before.writer == after.writer
+	case !w.hasCounted || !c.differsLately():
+	case c.streak >= turnPoints && c.returns < mostReturns && p.t-w.apartUntil > window:
+		c.returns++
+	default:
+		return true
+	}
+	if p.t > c.heldUntil {
+		c.holder, c.heldSince, c.streak = p.variant, p.t, 1
+	}
+	return false
+}
+
+// setApart notes that a point goes to its writer's half, and returns that.
+func (c *contest) setApart(p point, w *writer, own model.Rival) model.Rival {
+	c.isSplit = c.isSplit || p.writer != c.holder.ID()
+	w.apartUntil = max(w.apartUntil, p.t)
+	if !slices.Contains(c.halves, own) {
+		c.halves = append(c.halves[max(0, len(c.halves)+1-mostWriters):], own)
+	}
+	return own
+}
+
+// differ reports whether a point and a later one of another writer cannot be taken for one stream's.
+func differ(kind Kind, earlier, later sample) bool {
+	switch {
+	case later.start > earlier.t: // It has started since.
+		return false
 	case kind == Gauge:
 		return true
-	case math.IsNaN(a.v) || math.IsNaN(b.v):
-		return false
-	case a.t == b.t:
-		return a.v != b.v
 	}
-	return b.v < a.v || (kind == Untyped && b.v == a.v)
+	return later.v < earlier.v || (kind == Untyped && later.v == earlier.v)
 }

@@ -20,7 +20,7 @@ const (
 	Several uint32 = 2 << kindBits
 
 	// BytesPerContest is about the most that one takes.
-	BytesPerContest = 1024
+	BytesPerContest = 1536
 	// A contest that no write has touched for idleTime is dropped.
 	idleTime = 10 * time.Minute
 	// evictionSample is how many contests are looked at to find one that can be spared.
@@ -66,30 +66,26 @@ type Case struct {
 	IsNew  bool
 	Kept   uint32
 	Newest int64
+	// NewestOf is as in shard.WriterChange, and may be nil.
+	NewestOf func(model.SeriesID) (int64, bool)
 	// Term is the leader's. What it knew in an earlier one says nothing of who writes now.
 	Term uint64
 	// Now is by the monotonic clock.
 	Now time.Duration
 }
 
-// A Refusal names the points of a series that are not its writer's.
-type Refusal struct {
-	// Points are their rising positions among the floats, followed by the histograms.
-	Points []int
-	// Holder has the series, and Rival is the first that was refused.
-	Holder, Rival Variant
-	// StoredUntil is a time after which the series has no point of any that was refused.
-	StoredUntil int64
-	// Since is when the writers may have begun to mix. It allows for switches that only an earlier leader has seen.
-	Since int64
-	// IsDoubt says that the points are refused only if Interleaves finds so, for them and the Earlier ones of Rival.
-	IsDoubt bool
-	Earlier []model.Point
+// isLive reports whether a rival's half of the series has had a point within a window before some time, or later.
+func (c *Case) isLive(half model.Rival, at int64) bool {
+	if c.NewestOf == nil {
+		return false
+	}
+	newest, ok := c.NewestOf(c.Key.Series.OfRival(half))
+	return ok && newest >= at-window
 }
 
-// Decide returns what the series is to keep from now on, and the points that it must not get, if there are any.
+// Decide returns what the series is to keep from now on, and a Verdict unless all points are simply the series' own.
 // It need not be called for a series that has kept the ID of its one variant.
-func (j *Judge) Decide(c Case) (keep uint32, _ *Refusal) {
+func (j *Judge) Decide(c Case) (keep uint32, _ *Verdict) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	born := &j.newborn[c.Key.Series.Lo%uint64(len(j.newborn))]
@@ -101,82 +97,44 @@ func (j *Judge) Decide(c Case) (keep uint32, _ *Refusal) {
 		delete(j.contests, c.Key)
 		e.contest = nil
 	}
-	var refusal *Refusal
-	if isSwitch := c.Kept != 0 && c.Kept != contested && c.Kept != keep; isSwitch || e.contest != nil || c.Mixed != nil {
-		keep, refusal = j.contest(&c, e.contest)
+	var verdict *Verdict
+	isSwitch := c.Kept != 0 && c.Kept != contested && c.Kept != keep
+	if isSwitch || e.contest != nil || c.Mixed != nil || c.isLive(c.Key.Series.RivalOf(keep), never) {
+		keep, verdict = j.contest(&c, e.contest)
 	}
 	if c.IsNew {
 		*born = c.Key.Series.Lo>>32<<32 | uint64(keep)
 	}
-	return keep, refusal
+	return keep, verdict
 }
 
 // contest is Decide for a series that has a contest, or may need one.
-func (j *Judge) contest(c *Case, state *contest) (keep uint32, refusal *Refusal) {
+func (j *Judge) contest(c *Case, state *contest) (keep uint32, _ *Verdict) {
 	points := sortedPoints(c)
 	if len(points) == 0 {
 		return c.Kept, nil
 	}
-	if state != nil && state.isOverAt(points[0].t) {
-		c.Kept, c.Newest, state = state.present().variant.ID(), state.newest, nil
-	}
-	switch {
+	switch first := points[0].t; {
+	case state != nil && state.isOverAt(first):
+		state = newContest(state.holder, state.heldUntil, first)
 	case state != nil:
-	case c.Kept != 0 && c.Kept != contested:
-		state = newContest(Variant(c.Kept), max(c.Newest, points[0].t-window))
+	case c.IsNew:
+		state = newContest(0, never, first+window)
+	case c.Kept == contested:
+		state = newContest(0, c.Newest, first)
 	default:
-		state = newContest(points[0].variant, points[0].t)
+		state = newContest(Variant(c.Kept), c.Newest, first)
 	}
-	refusal = state.judge(points)
+	verdict := state.judge(c, points)
 	if !state.hasRival {
 		delete(j.contests, c.Key)
-		return state.present().variant.ID(), nil
+		return state.holder.ID(), verdict
 	}
 	j.keep(c.Key, entry{state, c.Term, c.Now})
-	return contested, refusal
+	return contested, verdict
 }
 
-// judge admits or refuses each run of some points. A refusal goes before a doubt.
-func (c *contest) judge(points []point) *Refusal {
-	var refusal, doubt *Refusal
-	add := func(to *Refusal, some []point) {
-		for _, p := range some {
-			to.Points = append(to.Points, p.position)
-		}
-	}
-	for before := (point{}); len(points) > 0; {
-		r, n := firstRun(points, before)
-		holder := c.present().variant
-		earlier, doubted := c.doubts(r, points[:n])
-		switch admitted := c.admit(r); {
-		case !admitted:
-			if refusal == nil {
-				refusal = &Refusal{Holder: holder, Rival: r.variant, StoredUntil: math.MinInt64, Since: c.since - window}
-			}
-			refusal.StoredUntil = max(refusal.StoredUntil, c.storedUntil(r.variant))
-			add(refusal, points[:n])
-		case doubted && doubt == nil:
-			doubt = &Refusal{Holder: holder, Rival: r.variant, StoredUntil: math.MinInt64, Since: r.first.t - window, IsDoubt: true, Earlier: earlier}
-			add(doubt, points[:n])
-		}
-		before, points = points[n-1], points[n:]
-	}
-	if refusal = cmp.Or(refusal, doubt); refusal != nil {
-		slices.Sort(refusal.Points)
-	}
-	return refusal
-}
-
-// NoteMirror unlocks a series, one of whose writers has been found to repeat another's points.
-func (j *Judge) NoteMirror(key Key) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if e, ok := j.contests[key]; ok {
-		e.unlock()
-	}
-}
-
-// keep makes room for a contest if need be. A restart of a fleet begins very many, and must not push out the locks.
+// keep makes room for a contest if need be. A restart of a fleet begins very many, and must not push out the split ones.
 func (j *Judge) keep(key Key, e entry) {
 	if e.touchedAt-j.sweptAt > idleTime {
 		j.sweptAt = e.touchedAt
@@ -199,42 +157,35 @@ func (j *Judge) keep(key Key, e entry) {
 }
 
 func (e entry) worth() int {
-	if e.locked {
-		return switchesToLock + 1
+	if e.isSplit {
+		return mostRecent + 1
 	}
-	return min(e.count, switchesToLock)
+	return len(e.recent)
 }
 
 // A point is one of a Case.
 type point struct {
 	sample
 	variant  Variant
-	start    int64
 	position int
 	stale    bool
 }
 
 func sortedPoints(c *Case) []point {
 	points := make([]point, 0, len(c.Sent.Points)+len(c.Sent.Histograms))
+	add := func(t int64, v float64, stale bool) {
+		stream := c.Stream
+		if len(points) < len(c.Mixed) {
+			stream = c.Mixed[len(points)]
+		}
+		points = append(points, point{sample{t: t, v: v, start: stream.Start, writer: stream.ID()}, stream.Variant, len(points), stale})
+	}
 	for _, p := range c.Sent.Points {
-		points = append(points, point{sample{p.T, p.V}, c.Stream.Variant, c.Stream.Start, len(points), value.IsStaleNaN(p.V)})
+		add(p.T, p.V, value.IsStaleNaN(p.V))
 	}
 	for _, h := range c.Sent.Histograms {
-		points = append(points, point{sample{h.T, model.HistogramCount(h.Data)}, c.Stream.Variant, c.Stream.Start, len(points), model.IsStaleHistogram(h.Data)})
-	}
-	for i, v := range c.Mixed[:min(len(c.Mixed), len(points))] {
-		points[i].variant, points[i].start = v.Variant, v.Start
+		add(h.T, model.HistogramCount(h.Data), model.IsStaleHistogram(h.Data))
 	}
 	slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
 	return points
-}
-
-// firstRun returns the run with which some points begin, and its length.
-func firstRun(points []point, before point) (r run, n int) {
-	first := points[0]
-	for n < len(points) && points[n].variant == first.variant && points[n].start == first.start && points[n].stale == first.stale {
-		n++
-	}
-	twin := before.variant != 0 && before.variant != first.variant && before.t == first.t && !before.stale
-	return run{first.variant, first.start, first.sample, points[n-1].sample, first.stale, twin}, n
 }

@@ -1,17 +1,18 @@
-// Package variant keeps each series to one writer.
+// Package variant keeps the writers of a series apart.
 //
 // Naming a series drops some of what a sender has said: how a name was spelled, a library's version, a process's ID. So
-// two streams can get one name, and their counters would interleave. To label them apart is no remedy, because they may
-// be two reporters of one thing, or a process and its successor, and sums would then double. So one of them is refused.
+// two streams can get one name, and their counters would interleave. A visible label is no remedy, because they may be
+// two reporters of one thing, or a process and its successor, and sums would then double. So a suspected second writer
+// gets a half of the series, as one server of an HA pair has. Queries read one half at a time, and say that they do.
 //
 // A decoder hashes what it drops into a [Variant], which travels to the partition's leader and is not logged. The leader
 // keeps each series' last variant, and a [Judge] follows the few series whose variant has changed. Invariants:
-//   - No series is renamed or split.
-//   - Writers that take turns are mixed for three switches. Then all but one are refused, and answers warn.
-//   - A variant that is new to a series takes it over, as after a restart. One that comes back once does too.
-//   - A variant that says that it has started again since its last point is new to the series.
+//   - A verdict only says where a point is stored. So a wrong one loses nothing, and doubles no sum.
+//   - A millisecond belongs to the half that had it first, whose shard then refuses a second value as usual.
+//   - A variant that is new to a series takes it over, as after a restart.
+//   - One that returns, and is not reporting the same counter, goes apart until the two have not differed for five minutes.
 //
-// All of this is soft state. A new leader lets three more switches pass, which the warning already covers.
+// All of this is soft state. A new leader takes a live half for its predecessor's verdict.
 package variant
 
 import (
@@ -105,9 +106,12 @@ func Differences(a, b Variant) (parts []Part) {
 // A Stream is one life of a variant.
 type Stream struct {
 	Variant
-	// Start is when the sender says that it began to measure, or 0.
+	// Start is when the sender says that it began to measure, OwnTime, or 0.
 	Start int64
 }
+
+// OwnTime is the Start of a point that begins at its own time. OTLP marks a restart so, but some senders do it always.
+const OwnTime = -1
 
 // Attach gives a decoded series its stream. That takes the place of the series' ID until it is hashed, so that the
 // formats without variants carry no room for one.

@@ -25,32 +25,33 @@ func newBench(most int) *bench {
 	return &bench{Judge: NewJudge(most), kept: map[uint64]uint32{}, newest: map[uint64]int64{}}
 }
 
-// write reports whether a gauge's point is taken.
+// write reports whether a gauge's point goes to the series itself.
 func (b *bench) write(series, writer uint64, second int64, v float64) bool {
 	own, at := New(Gauge, &Parts{Resource: writer}), second*1000
-	var refusal *Refusal
+	var verdict *Verdict
 	if b.kept[series] != own.ID() {
-		b.kept[series], refusal = b.Decide(Case{
+		b.kept[series], verdict = b.Decide(Case{
 			Key: Key{Series: model.SeriesID{Lo: series}}, Sent: &model.Series{Points: []model.Point{{T: at, V: v}}}, Stream: Stream{Variant: own},
 			Kept: b.kept[series], Newest: b.newest[series], Now: b.now,
 		})
 	}
-	if refusal == nil {
-		b.newest[series] = max(b.newest[series], at)
+	if verdict != nil && verdict.Halves[0] != 0 {
+		return false
 	}
-	return refusal == nil
+	b.newest[series] = max(b.newest[series], at)
+	return true
 }
 
-// lock has writers 0 and 1 take turns until the series is 1's.
-func (b *bench) lock(t *testing.T, series uint64) {
-	for second := range int64(5) {
-		require.Equal(t, second < 4, b.write(series, uint64(second%2), second, 1))
+// split has writers 0 and 1 take turns until the series is 1's.
+func (b *bench) split(t *testing.T, series uint64) {
+	for second := range int64(3) {
+		require.Equal(t, second < 2, b.write(series, uint64(second%2), second, 1))
 	}
 }
 
-func TestAFleetsRestartNeitherOverfillsTheJudgeNorOpensALock(t *testing.T) {
+func TestAFleetsRestartNeitherOverfillsTheJudgeNorUndoesAVerdict(t *testing.T) {
 	b := newBench(1000)
-	b.lock(t, 0)
+	b.split(t, 0)
 	for series := uint64(1); series < 20_000; series++ {
 		require.True(t, b.write(series, 1, 0, 1) && b.write(series, 2, 10, 1))
 		require.LessOrEqual(t, len(b.contests), 1000)
@@ -65,16 +66,16 @@ func TestAFleetsRestartNeitherOverfillsTheJudgeNorOpensALock(t *testing.T) {
 
 func TestASeriesCostsNothingAgainOnceItsRivalHasGone(t *testing.T) {
 	b := newBench(10)
-	b.lock(t, 0)
+	b.split(t, 0)
 	require.True(t, b.write(0, 1, 310, 1))
 	require.Empty(t, b.contests)
 	require.Equal(t, New(Gauge, &Parts{Resource: 1}).ID(), b.kept[0])
 	require.True(t, b.write(0, 0, 320, 1), "a rollback")
 }
 
-func TestARefusedWriterCannotEndTheSeries(t *testing.T) {
+func TestAWriterThatIsApartEndsOnlyItsOwnHalf(t *testing.T) {
 	b, stale := newBench(10), math.Float64frombits(value.StaleNaN)
-	b.lock(t, 0)
+	b.split(t, 0)
 	require.False(t, b.write(0, 0, 10, stale))
 	require.True(t, b.write(0, 1, 11, stale))
 }

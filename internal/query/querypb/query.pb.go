@@ -479,6 +479,8 @@ type ScanReply struct {
 	Pairs bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	// Whether the halves of some pair had different values for one time.
 	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Whether some series has points of a second writer. None is stored before cluster version 12.
+	Rivals bool `protobuf:"varint,170,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	// The partitions of which a recovery may have lost points that the tasks select.
 	Recoveries []*Recovery `protobuf:"bytes,51,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// What the request's check has found: the watermarks of the selected series and of those that may yet appear, unless
@@ -669,6 +671,13 @@ func (x *ScanReply) GetPairs() bool {
 func (x *ScanReply) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
+	}
+	return false
+}
+
+func (x *ScanReply) GetRivals() bool {
+	if x != nil {
+		return x.Rivals
 	}
 	return false
 }
@@ -866,7 +875,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsApplied\x12 \n" +
 	"\brevision\x18\x96\x01 \x01(\x04H\x01R\brevision\x88\x01\x01B\r\n" +
 	"\v_generationB\v\n" +
-	"\t_revision\"\xb5\a\n" +
+	"\t_revision\"\xce\a\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -888,7 +897,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\adeleted\x18( \x01(\bR\adeleted\x12\x14\n" +
 	"\x05moved\x18\x1e \x01(\x03R\x05moved\x12\x14\n" +
 	"\x05pairs\x18\x1f \x01(\bR\x05pairs\x12\x1a\n" +
-	"\bdisputed\x18  \x01(\bR\bdisputed\x128\n" +
+	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x17\n" +
+	"\x06rivals\x18\xaa\x01 \x01(\bR\x06rivals\x128\n" +
 	"\n" +
 	"recoveries\x183 \x03(\v2\x18.tidemark.query.RecoveryR\n" +
 	"recoveries\x12'\n" +

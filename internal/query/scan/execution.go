@@ -30,9 +30,11 @@ type execution struct {
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
 
-	regexSize                   int // of the matchers compiled so far, until it is over regex.Small
-	series, moved               int64
-	pairs                       bool
+	regexSize     int // of the matchers compiled so far, until it is over regex.Small
+	series, moved int64
+	pairs         bool
+	// rivals is as in Work.
+	rivals                      bool
 	points, keptPoints, results atomic.Int64
 	downsampled, disputed       atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
@@ -69,7 +71,7 @@ func (x *execution) end() Work {
 	if x.cfg.Spent != nil {
 		x.cfg.Spent(x.Request.Tenant, x.Background, x.points.Load(), x.job.Charged())
 	}
-	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
+	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Rivals: x.rivals, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
 		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy, charged: x.job.Charged()}
 }
 
@@ -197,7 +199,7 @@ func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
 func (c *cursor) series(ctx context.Context, x *execution, t *Task) (s raw.Series, err error) {
 	s.Samples = &c.samples
 	switch {
-	case !c.set.HasPairs():
+	case !c.set.HasPairs() || (c.version != nil && (len(c.version.Inherited) > 0 || !c.version.IsWhole())):
 		_, err = c.points(ctx)
 	case t.takesInstants() && c.set.FollowsTarget(c.index):
 		s.Pair, err = c.set.ReadInstants(ctx, c.index, t.steps(), &c.samples)
@@ -277,6 +279,9 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	err = x.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
 	if ExceedsSeries(x.layout, x.series, x.moved, x.MaxSeries) {
 		err = TooManySeries(x.MaxSeries)
+	}
+	if err == nil && !x.rivals && t.Kind != Series {
+		x.rivals, err = set.HidesRivals(ctx)
 	}
 	if err != nil {
 		set.Close()

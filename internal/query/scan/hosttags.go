@@ -45,7 +45,7 @@ type joiningVisitor struct {
 
 func (v *joiningVisitor) visit(ctx context.Context, c *cursor) (effort int, _ error) {
 	// Datadog's Agents make no pairs.
-	mayInherit := !c.set.ID(c.index).IsHalf() && !c.set.IsPair(c.index)
+	mayInherit := !c.set.IsOfAPair(c.index)
 	versions, err := v.joiner.Versions(ctx, c.labels(), mayInherit)
 	defer func() { c.version = nil }()
 	for i := 0; i < len(versions) && err == nil; i++ {

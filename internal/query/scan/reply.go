@@ -69,6 +69,8 @@ type Work struct {
 	Moved int64
 	// Pairs says that some of the series were written by a pair of senders.
 	Pairs bool
+	// Rivals says that some of the series have a second writer's points, which were not read apart.
+	Rivals bool
 	// Disputed says that the halves of some pair had different values for one time.
 	Disputed bool
 	// LateHalves has the ranks of the halves that are late for some series, of which a less preferred half has come further.
@@ -88,7 +90,7 @@ type Work struct {
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
-		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
+		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Rivals: p.Work.Rivals, Disputed: p.Work.Disputed,
 		LateHalves: p.Work.LateHalves, Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 		Unwitnessed: convert[uint32](p.Work.Unwitnessed.Partitions), TooManyWitnesses: p.Work.Unwitnessed.TooMany, KeptPoints: p.Work.KeptPoints,
 		FoundWatermark: p.Hold.Found, UnseenWatermark: p.Hold.Unseen, Refusal: []byte(p.Hold.Refusal), Waiting: p.Hold.Waiting, Overdue: p.Hold.Overdue,
@@ -149,7 +151,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 			Refusal: string(m.Refusal), Waiting: m.Waiting, Overdue: m.Overdue,
 		},
 		Work: Work{
-			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed, LateHalves: m.LateHalves,
+			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Rivals: m.Rivals, Disputed: m.Disputed, LateHalves: m.LateHalves,
 			Unwitnessed: Unwitnessed{convert[model.Partition](m.Unwitnessed), m.TooManyWitnesses},
 			Series:      m.Series, Points: m.Points, KeptPoints: m.KeptPoints, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},

@@ -168,7 +168,7 @@ func (x *execution) mayStand() bool {
 	if !x.pairs {
 		return true
 	}
-	return len(x.layout.Partitions()) == 1 && !x.disputed.Load() && !x.unwitnessed.TooMany && len(x.unwitnessed.Partitions) == 0
+	return len(x.layout.Partitions()) == 1 && !x.rivals && !x.disputed.Load() && !x.unwitnessed.TooMany && len(x.unwitnessed.Partitions) == 0
 }
 
 func (x *execution) runDecoded(ctx context.Context, t *Task) (pipeline.Result, error) {
