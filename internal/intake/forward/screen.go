@@ -24,6 +24,8 @@ type screening struct {
 	// verdicts are the judge's, by position. Once they have been carried out, parted is set in their place.
 	verdicts map[int]*variant.Verdict
 	parted   *parting
+	// moved is Item.Moved, of a batch that has verdicts.
+	moved bool
 	// dropped is nil unless points have been taken out.
 	dropped *dropped
 }

@@ -93,7 +93,7 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 			if t.verdicts == nil {
 				t.verdicts = map[int]*variant.Verdict{}
 			}
-			t.verdicts[i] = verdict
+			t.verdicts[i], t.moved = verdict, s.moved
 		}
 		return keep
 	})
@@ -118,6 +118,7 @@ func (h *AppendHandler) partWriters(ctx context.Context, replica *partition.Repl
 	t.bytes, t.reserved = 0, 0
 	s := h.scratch.Get().(*scratch)
 	defer h.scratch.Put(s)
+	s.moved = t.moved
 	again, refusal := h.admit(replica, t.class, encodeAgain(&p), nil, s)
 	if refusal != nil {
 		return new(parted.amend(*refusal))
