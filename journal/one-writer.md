@@ -1,6 +1,6 @@
 # A series has one writer
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: replaced by [storing a second writer apart](second-writers-apart.md), but for its variants.
 
 Naming a series drops things in which two streams may differ, so their counters interleaved. A true rate of 2 was 143 or 511, with 2xx and no warning: [A7](bugs/a7-with-name-translation-two-spellings-in-separate.md), [A10](bugs/a10-tenants-from-before-030-mix-scopes-and.md), [T627](bugs/t627-workers-of-one-instance-share-a-series.md), [T732](bugs/t732-older-tenants-keep-their-otlp-labels.md), [Y640](bugs/y640-two-versions-of-one-library.md) and [U300](bugs/u300-two-names-of-one-series.md).
 [Splitting such series](senders-that-take-turns.md) doubled sums wherever both streams reported one thing.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -316,6 +317,21 @@ func TestTwoWritersAtOnePaceMixOnlyAtTheFirstSwitch(t *testing.T) {
 		for _, p := range h.play(t)[""][1:] {
 			require.True(t, p.V > 2e7 || p.T > 5*minute, "the first writer is back in the series at %d", p.T)
 		}
+	})
+}
+
+func TestWritersThatTakeSlowTurnsAreNoticed(t *testing.T) {
+	if knownbug.Open(t, "E508", "they are mixed in silence") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		h := &writerHistory{cluster: c, likeness: likenesses()["field"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
+			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		for w := range 2 {
+			h.stream(w, int64(w)*6*minute, 55*minute, 12*minute, 1, 0)
+		}
+		h.play(t)
+		require.NotEmpty(t, h.warnings, "they are mixed in silence")
 	})
 }
 

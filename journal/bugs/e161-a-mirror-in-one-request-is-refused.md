@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-Two senders with the same times and values are refused if they share a request, and samples are lost. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ In internal/intake/variant, `firstRun` sets `twin` for an equal time, whatever t
 ## The same mistake elsewhere
 
 `isMerged` in decode/otlp_names.go also refuses a second spelling in one request without looking at values. Drop points that repeat another of their series, in time and value, before anything judges them.
+
+## The fix
+
+A suspected second writer is now [stored apart](../second-writers-apart.md), so no verdict costs a sample. A point whose millisecond is taken goes to the half that has it, in the same request too, and an equal value shows a mirror. The decoder leaves two spellings of a live series to the leader.
+
+## The test
+
+`TestMirrorsShareTheirSeries` in `internal/intake` now batches mirrors into one request, and lets one of them stop.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-One restart behind two gateways loses half of a counter's samples for good, if its first point starts at its own time. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ From the next export on, every second one gets 400 with `conflicting_senders`. T
 ## The same mistake elsewhere
 
 A lock is lifted only by a mirror, or by five minutes without the rival. So any one wrong verdict on a counter lasts for good. Lift the lock once the rival's refused points have fitted the holder's rising counter for a few switches.
+
+## The fix
+
+A suspected second writer is now [stored apart](../second-writers-apart.md), so no verdict costs a sample. A start at a point's own time counts as a restart, unless its writer's previous point had one too. A verdict on a counter ends once the two have not differed for five minutes.
+
+## The test
+
+`TestARestartsFirstPointMayStartAtItsOwnTime` and `TestReportersOfOneCounterShareItAgainAfterAWrongVerdict` in `internal/intake`.

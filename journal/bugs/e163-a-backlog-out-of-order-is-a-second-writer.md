@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-A counter that restarts during an outage loses samples to `conflicting_senders` when its backlog comes out of order. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ checkers/clients/writers.py finds the same with one gateway, if a process ID com
 ## The same mistake elsewhere
 
 E162 is another way to miss a restart. Keep each sample's start time, and let `differ` compare only samples of one start.
+
+## The fix
+
+A suspected second writer is now [stored apart](../second-writers-apart.md), so no verdict costs a sample. The judge keeps each recent sample's start time, compares a point with its neighbours in time, and finds no difference across a restart.
+
+## The test
+
+`TestAProcessMayRestartBehindSeveralGateways` in `internal/intake` now delays each export by up to two minutes.

@@ -1,0 +1,17 @@
+# Second writers are stored apart
+
+These tests wanted a series' second writer to get 400. [That lost samples](../second-writers-apart.md), and it now gets 2xx and a half of its own.
+
+| Test | Now |
+|---|---|
+| The histories of `writers_oracle_test.go` and `writers_restarts_test.go` in `internal/intake` | Each wants 2xx for every write, every sample read back, one series in a sum, and a mark on every short read. Where one wanted a refusal it wants a half and a warning that names the remedy. Writers at once must be settled after six minutes, now with a failover and with two spellings in a request too |
+| `TestSuccessorsAndRollbacksAreNotRefused` | `TestSuccessorsAndRollbacksGoOnWithTheirSeries`. A writer between another's two lives runs for three samples at least, where it could run for one. That shorter history is the beginning of two writers at once, which must now be parted. It loses no sample, as `TestNoVerdictCostsASample` requires |
+| `TestALockPassesOnWhenItsHolderEnds` | `TestTheMarkEndsOnceOneWriterIsLeft`. The survivor loses no write, where it lost two, and has the series itself after five minutes |
+| `TestOneOfTwoSendersInTurnsIsRefusedUntilASettingKeepsThemApart` in `test/cluster` | `TestOneOfTwoSendersInTurnsIsStoredApartUntilASettingKeepsThemApart`. It wants the same rates and counts, all 32 samples, and marked answers |
+| `TestTwoSpellingsInSeparateRequestsShareNoSeries` | It allows one mixed sample, where it allowed three, and wants the other eleven stored |
+| `TestASettingThatPartsTwoSendersEndsAllTheirFormerSeries` | It allows no refusal. Its count is the same, and is marked |
+| The tests of `internal/intake/variant` | A split comes at the second switch, where a lock came at the fourth |
+
+## The second reader's verdict
+
+None yet.
