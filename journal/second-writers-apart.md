@@ -35,6 +35,8 @@ The judge now keeps a series' last twelve samples with their start times, and co
 - A retry of a restart's first point made the next restart look like a sender that always starts at its own time.
 - With ten bits for a writer's number, the holder had the number of one of eleven rivals in one history of 600, and went apart after a failover. It has fourteen now.
 
+The oracle of Datadog's Agents in `test/cluster` then showed that an Agent which begins and ceases to add its host's tags returns after one flush. That difference needs no three points in a row.
+
 ## What it costs
 
 - One more series for each second writer, and a selection that has one is read as pairs are: without a rule's kept windows or the cache of results.

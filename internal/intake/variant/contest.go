@@ -227,7 +227,7 @@ func (c *contest) goesApart(p point, w *writer, at int) bool {
 	case p.t < c.heldUntil: // It is a predecessor's backlog, unless another has written on both sides of it.
 		return c.differsLately() && isOthers(before) && before.writer == after.writer
 	case !w.hasCounted || !c.differsLately():
-	case c.streak >= turnPoints && c.returns < mostReturns && p.t-w.apartUntil > window:
+	case c.mayBeRollback(p) && c.returns < mostReturns && p.t-w.apartUntil > window:
 		c.returns++
 	default:
 		return true
@@ -236,6 +236,11 @@ func (c *contest) goesApart(p point, w *writer, at int) bool {
 		c.holder, c.heldSince, c.streak = p.variant, p.t, 1
 	}
 	return false
+}
+
+// mayBeRollback reports whether a writer's return fits one sender. A Datadog Agent adds its host's tags for a while after each start.
+func (c *contest) mayBeRollback(p point) bool {
+	return c.streak >= turnPoints || (p.variant.Kind() == Gauge && differOnlyIn(HostTags, c.holder, p.variant))
 }
 
 // setApart notes that a point goes to its writer's half, and returns that.

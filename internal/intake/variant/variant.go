@@ -103,6 +103,10 @@ func Differences(a, b Variant) (parts []Part) {
 	return parts
 }
 
+func differOnlyIn(part Part, a, b Variant) bool {
+	return !slices.ContainsFunc(Differences(a, b), func(other Part) bool { return other != part })
+}
+
 // A Stream is one life of a variant.
 type Stream struct {
 	Variant
