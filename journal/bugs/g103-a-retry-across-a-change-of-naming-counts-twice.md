@@ -1,0 +1,34 @@
+# G103: a request that is retried across a change of naming is stored twice
+
+Area: Tenants, strangers and overload
+
+Harm: Wrong answers
+
+Cause: Retries
+
+**This bug is open.**
+
+## Known issue
+
+A request that is retried across a change of naming is stored twice. No test shows it yet.
+
+## How it showed
+
+An outside test of f5a61808 found it, on the unchanged programs.
+
+- **Kind:** wrong answer
+- **Takes:** an ordinary fault (a lost answer, a timeout, or a 503 after storing) while a setting that names series is changed, as the manual tells older tenants and refused senders to do. A sender that is in its retry loop at that moment is enough
+- **Promise:** retried points are stored once (B7, G3); a retried delta counts once (S9); "For ten minutes after any change of how series are named, a sender's next sample ends its former series, so no sum doubles" (docs/sending.md; S25)
+- **Shown:** 2 of 2 runs. The control, with the change after the retry: 0 of 1.
+
+An OTLP export is stored, and its answer is lost. `otlp_scope_version_label` is set to `always`. The sender retries, and gets 200.
+
+300 orders then count as 400, for good. A gauge of 1 sums to 2 until the sender's next sample, so a rule on that sum can page. The answers are complete, with no warning.
+
+## The cause
+
+The retry gets other labels, so it is another series. `findRenamed` (`internal/intake/renaming.go`) does compute the former labels, but only writes a stale marker there, at the time of the request's first point. A stale marker gives way to a value, and the first try has put one at that very time. Nothing looks whether the former series already has the delta.
+
+## The same mistake elsewhere
+
+Each setting in `tenant.Renamings`: `ha_replica_label`, `influx_bucket_label`, `otlp_*` and `datadog_normalize_names`, and probably a change of a Datadog host's stored tags. Naming each point by the settings in force at its own timestamp would make a retry get the same labels.
