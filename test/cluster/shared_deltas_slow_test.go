@@ -31,7 +31,7 @@ func TestASiteThatSendsOnlyASharedDeltaIsAwaited(t *testing.T) {
 	}
 }
 
-func TestALoneSenderOfADeltaPagesWhenItDies(t *testing.T) {
+func TestALoneSenderOfADeltaIsNoticedWhenItDiesAndPagesOnceReleased(t *testing.T) {
 	t.Parallel()
 	r := startScrapeRig(t, 1, `{"lateness_seconds": 5, "retry_horizon_seconds": 5}`)
 	sendOther := func() { postUntilFinal(t, r.node.URL+"/api/v2/write", "cpu,host=a busy=1", "X-Tidemark-Source", "eu") }
@@ -41,6 +41,12 @@ func TestALoneSenderOfADeltaPagesWhenItDies(t *testing.T) {
 		sendOther()
 	}
 	r.put(`{name: g, interval: 1s, rules: [{alert: NoOrders, expr: "absent_over_time(orders[5s])"}]}`)
+	eventually(t, func(t *assert.CollectT) {
+		sendOther()
+		require.Contains(t, r.pages(), "TidemarkSourceSilent")
+	})
+	require.NotContains(t, r.pages(), "NoOrders")
+	require.Equal(t, http.StatusOK, call("POST", r.node.URL+"/api/v1/watermark/release?source=us", "").status)
 	eventually(t, func(t *assert.CollectT) {
 		sendOther()
 		require.Contains(t, r.pages(), "NoOrders")
