@@ -72,6 +72,8 @@ type Config struct {
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
 	Containment Containment
+	// CatchUp may be nil if every replica is current.
+	CatchUp limits.CatchUp
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
 	// Intakes lists the members that have the intake role.
@@ -104,7 +106,7 @@ func New(cfg Config) *Service {
 	})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
-		Unknown: s.unknownSeries, Containment: cfg.Containment,
+		Unknown: s.unknownSeries, Ended: s.endedSeries, CatchUp: cfg.CatchUp, Containment: cfg.Containment,
 	})
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
@@ -166,6 +168,13 @@ func (s *Service) activeSeries(p model.Partition, tenant string) (int, bool) {
 		return 0, false
 	}
 	return r.Shard().Active(tenant), true
+}
+
+func (s *Service) endedSeries(p model.Partition, tenant string, before int64) int {
+	if r, ok := s.cfg.Replicas.Get(p); ok {
+		return r.Shard().Ended(tenant, before)
+	}
+	return 0
 }
 
 func (s *Service) unknownSeries(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool) {

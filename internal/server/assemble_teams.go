@@ -34,7 +34,7 @@ import (
 
 func (n *node) assembleContainment(store *shard.Store) *containment.Service {
 	service := containment.New(containment.Config{
-		Guard: n.guard, ListActive: store.ListActive, Replicas: n.replicas,
+		Guard: n.guard, ListActive: store.ListActive, Replicas: n.replicas, CatchUp: n.catchUpWith,
 		Catalog: n.catalog, Network: n.network, Clock: n.env.clock, CountActive: store.CountActive, Recorded: n.recordedMetrics,
 	})
 	n.tasks = append(n.tasks, service.Run)

@@ -29,7 +29,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget, Intakes: n.intakes, Prompt: n.cfg.PromptWrites,
 		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics, NoteRejected: noteRejected,
 		AllowFor: n.catalog.AllowFor, Tags: n.catalog, Stored: stored,
-		Containment: containment, Guard: n.guard,
+		Containment: containment, CatchUp: n.catchUpWith, Guard: n.guard,
 	})
 	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake

@@ -28,6 +28,26 @@ func (h *Home) hasMoved(rec *seriestable.Record, p model.Partition) bool {
 	return h != nil && h.Route(rec.ID, max(first, math.MinInt64+moveTime)-moveTime) != p
 }
 
+// hasEnded reports whether a series has no point from some time on, and is active only because its points came late.
+// None has ended before 0.
+func hasEnded(rec *seriestable.Record, before int64) bool {
+	_, newest := rec.Lifetime.Bounds()
+	return before != 0 && newest < before && 1000*int64(rec.At)-newest > lateBy
+}
+
+// lateBy is in milliseconds. A series whose points came sooner than that falls idle at about the right time.
+const lateBy = 2 * 60_000
+
+// Ended counts a tenant's active series that came late, and have no point from some time on.
+func (sh *Shard) Ended(tenant string, before int64) (ended int) {
+	sh.eachActiveRecord(tenant, func(rec *seriestable.Record) {
+		if hasEnded(rec, before) {
+			ended++
+		}
+	})
+	return ended
+}
+
 // CountActive counts the known series of a selection. If counts is set, it picks among them. The selection's times do not
 // matter, but for this: if MinT is positive, it leaves out history, which no live sender has written and which ends before that.
 func (s *Store) CountActive(ctx context.Context, sel Selection, counts func(model.Labels) (bool, error)) (total int, _ error) {
@@ -54,7 +74,7 @@ func (s *Store) eachActive(ctx context.Context, sel Selection, counts func(model
 	for i, p := range f.shards {
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
 			_, newest := rec.Lifetime.Bounds()
-			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory && sel.Home.has(rec, p.partition) {
+			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory && !hasEnded(rec, sel.EndedBefore) && sel.Home.has(rec, p.partition) {
 				docs, ids = append(docs, doc), append(ids, rec.ID)
 			}
 			return true

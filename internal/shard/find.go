@@ -32,6 +32,8 @@ type Selection struct {
 	Neighbours Neighbours
 	// Home, if set, has counts of active series leave out those that it puts in another partition.
 	Home *Home
+	// EndedBefore, unless it is 0, has them leave out those that Shard.Ended would count.
+	EndedBefore int64
 	// LateHalves are passed over after LateAfter. See pair.Pair.PassOver.
 	LateHalves []uint64
 	LateAfter  int64

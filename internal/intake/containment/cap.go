@@ -32,6 +32,8 @@ type admitRequest struct {
 	Partitions []model.Partition `json:"partitions"`
 	// Rules is as in censusRequest.
 	Rules uint64 `json:"rules"`
+	// EndedBefore is limits.EndedBefore for the series.
+	EndedBefore int64 `json:"ended_before,omitempty"`
 	// Homes is absent from a request of the last release.
 	Homes []*home `json:"homes,omitempty"`
 	// Series has the low halves of their IDs, by metric, and Limit is that of each metric. Both may be absent.
@@ -53,6 +55,22 @@ type accountKey struct {
 	Generation uint64 `json:"generation"`
 }
 
+// A periodKey gives a backlog accounts of its own, in which the series that had ended by its time take no room. Series that
+// are about current share one, although their EndedBefore may differ by a step.
+type periodKey struct {
+	accountKey
+	endedBefore int64
+}
+
+func (s *Service) accountOf(q *admitRequest) *account {
+	const aboutCurrent = 2 * limits.SeriesIdle
+	key := periodKey{accountKey: q.accountKey}
+	if s.cfg.Clock.Now().Sub(time.UnixMilli(q.EndedBefore)) > aboutCurrent {
+		key.endedBefore = q.EndedBefore
+	}
+	return s.accounts.get(key)
+}
+
 func poolOf(metric string) limits.Pool { return limits.Pool{Label: model.MetricName, Value: metric} }
 
 // claims has the metrics first, in order, and then the budgets.
@@ -72,6 +90,7 @@ func (s *Service) emptyAdmitRequest(t *tenant.Tenant, now time.Time) admitReques
 
 func (s *Service) newAdmitRequest(t *tenant.Tenant, now time.Time, fresh []model.Series) admitRequest {
 	q := s.emptyAdmitRequest(t, now)
+	q.EndedBefore = limits.EndedBefore(fresh, now)
 	positions := map[limits.Pool]int{}
 	for _, series := range fresh {
 		if q.Limit > 0 {
@@ -127,8 +146,9 @@ func (s *Service) OverCap(
 }
 
 // AreFull reports whether a count shows each of some pools to have all that it may. It asks the node that OverCap does.
-func (s *Service) AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []limits.Pool) bool {
+func (s *Service) AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []limits.Pool, endedBefore int64) bool {
 	q := s.emptyAdmitRequest(t, now)
+	q.EndedBefore = endedBefore
 	for _, p := range pools {
 		if p.Label == model.MetricName {
 			q.Series[p.Value] = nil
@@ -192,7 +212,7 @@ type tally struct {
 // serveAdmit returns the series that have no room. If the request has budgets, each is followed by the position of the
 // full pool among its claims.
 func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) (refused []uint64, _ error) {
-	a, claims := s.accounts.get(q.accountKey), q.claims()
+	a, claims := s.accountOf(&q), q.claims()
 	tallies := s.currentTallies(ctx, a, &q, claims, func(*tally, claim) bool { return false })
 	var order []uint64
 	claimsOf := map[uint64][]int{}
@@ -232,7 +252,7 @@ func (s *Service) serveAdmit(ctx context.Context, _ rpc.NodeID, q admitRequest) 
 // serveAreFull counts again the pools that no count has shown to be full, since the series that fill them may have been
 // stored only just now. A census that was under way already may have missed those, so it takes up to two.
 func (s *Service) serveAreFull(ctx context.Context, _ rpc.NodeID, q admitRequest) (areFull bool, _ error) {
-	a, claims := s.accounts.get(q.accountKey), q.claims()
+	a, claims := s.accountOf(&q), q.claims()
 	a.mu.Lock()
 	earlier := a.censuses
 	a.mu.Unlock()
@@ -252,7 +272,7 @@ func (s *Service) serveAreFull(ctx context.Context, _ rpc.NodeID, q admitRequest
 // currentTallies returns the tally of each claim, once those that are old or in doubt have been counted. The account is not
 // locked during a census, since a budget by host has as many pools as the tenant has senders.
 func (s *Service) currentTallies(ctx context.Context, a *account, q *admitRequest, claims []claim, isInDoubt func(*tally, claim) bool) (tallies []*tally) {
-	count := censusRequest{Tenant: q.Tenant, Partitions: q.Partitions, Rules: q.Rules}
+	count := censusRequest{Tenant: q.Tenant, Partitions: q.Partitions, Rules: q.Rules, EndedBefore: q.EndedBefore}
 	counted, awaited := make(chan struct{}), map[chan struct{}]bool{}
 	var stale []*tally
 	a.mu.Lock()

@@ -40,6 +40,8 @@ type censusRequest struct {
 	Rules uint64 `json:"rules"`
 	// Home, from cluster version 12, has the pools counted without the series that the layout of that time puts elsewhere.
 	Home *home `json:"home,omitempty"`
+	// EndedBefore is as in shard.Selection.
+	EndedBefore int64 `json:"ended_before,omitempty"`
 	// Forget, from cluster version 10, asks the leaders to forget the dropped series, and for the number of the others.
 	Forget bool `json:"forget,omitempty"`
 	// Spares, from cluster version 11, narrows that. A partition keeps as many dropped series as Spared says, or all if
@@ -93,6 +95,7 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	if !ok || rulesSum(t) != q.Rules || !q.Home.fits(t) {
 		return nil, errors.New("this node has other settings for the tenant")
 	}
+	q.Partitions = s.cfg.CatchUp.Current(ctx, q.Partitions, censusTimeout/2)
 	if q.Forget && s.mayForget() {
 		return s.forgetByScans(ctx, t, q), nil
 	}
@@ -113,7 +116,7 @@ func (s *Service) serveCensus(ctx context.Context, _ rpc.NodeID, q censusRequest
 	answer := census{}
 	for _, p := range q.Partitions {
 		sel := shard.Selection{Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli()}
-		sel.Home = q.Home.in(t)
+		sel.Home, sel.EndedBefore = q.Home.in(t), q.EndedBefore
 		for _, pool := range pools {
 			sel.Matchers = []*labels.Matcher{{Type: labels.MatchEqual, Name: pool.Label, Value: pool.Value}}
 			n, err := s.cfg.CountActive(ctx, sel, isKept)

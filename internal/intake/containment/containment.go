@@ -53,6 +53,7 @@ type Config struct {
 	// ListActive is shard.Store's too. With Replicas, it lets shards forget dropped series. Both may be nil.
 	ListActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) ([]model.SeriesID, error)
 	Replicas   *partition.Set
+	CatchUp limits.CatchUp
 	// Recorded returns the metrics that Tidemark itself writes for a tenant. No relabelling applies to them.
 	Recorded func(tenant string) map[string]bool
 	Guard    *crashguard.Guard // optional
@@ -63,7 +64,7 @@ type Service struct {
 	cfg      Config
 	memo     func() *relabel.Memo
 	compiled recent[rulesKey, compiledRules]
-	accounts recent[accountKey, account]
+	accounts recent[periodKey, account]
 	scans    recent[scanKey, scan]
 	// surveying has a lock for each tenant whose labels this node is counting, and surveyors bounds all of those.
 	surveying recent[string, sync.Mutex]

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -34,6 +35,11 @@ func (h *home) in(t *tenant.Tenant) *shard.Home {
 		return nil
 	}
 	return &shard.Home{Route: t.Layout.Route, At: h.At}
+}
+
+// inForce returns a cap or a budget as it applies now.
+func (s *Service) inForce(limit int, t *tenant.Tenant, now time.Time) int {
+	return limits.BesideFormerNames(s.besideV11(limit, t, now), t, now)
 }
 
 // countPools returns the series of each of a request's pools, and whether every partition was counted.

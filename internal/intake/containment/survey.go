@@ -148,7 +148,7 @@ func (s *Service) serveSurvey(ctx context.Context, _ rpc.NodeID, q surveyRequest
 		return nil, ctx.Err()
 	}
 	answer := survey{}
-	for _, p := range q.Partitions {
+	for _, p := range s.cfg.CatchUp.Current(ctx, q.Partitions, surveyTimeout/4) {
 		if counts, err := s.countValues(ctx, t, p, q.Label, q.Home); err == nil {
 			answer[p] = counts
 		}
@@ -161,6 +161,7 @@ func (s *Service) countValues(ctx context.Context, t *tenant.Tenant, p model.Par
 	sel := shard.Selection{
 		Tenant: t.ID, Partitions: []model.Partition{p}, MinT: s.cfg.Clock.Now().Add(-limits.SeriesIdle).UnixMilli(),
 		Matchers: []*labels.Matcher{{Type: labels.MatchNotEqual, Name: label}}, Home: h.in(t),
+		EndedBefore: limits.EndedBeforeTime(s.cfg.Clock.Now()),
 	}
 	judge, room := s.judge(t), maxSurveyBytes
 	counts, tallies := &valueCounts{Series: map[string]int{}}, map[string]*int{}

@@ -10,8 +10,8 @@ func (s *Service) writesV11() bool {
 	return s.cfg.Replicas != nil && s.cfg.Replicas.ClusterVersion().WritesV11()
 }
 
-// inForce returns a cap or a budget. The last release counts a moved series twice, so beside it they are raised during a resharding.
-func (s *Service) inForce(limit int, t *tenant.Tenant, now time.Time) int {
+// besideV11 returns a cap or a budget. The last release counts a moved series twice, so beside it they are raised during a resharding.
+func (s *Service) besideV11(limit int, t *tenant.Tenant, now time.Time) int {
 	if t.Layout.Fixed() || !s.writesV11() {
 		return limit
 	}

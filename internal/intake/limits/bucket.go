@@ -18,6 +18,8 @@ type bucket struct {
 	// setAside is the part of a debt that a lowered rate would take longer to repay. The unused part of the highest
 	// rate repays it, and a raise brings back what is left.
 	setAside float64
+	// owed is what backfill has taken in advance. Only the upper half of the burst pays it, so live data never waits for it.
+	owed float64
 }
 
 func (b *bucket) burst() float64 { return max(1, b.rate*burstSeconds) }
@@ -31,8 +33,15 @@ func (b *bucket) fill(rate float64, now time.Duration) {
 	if rate != b.rate {
 		b.changeRate(rate)
 	}
-	b.level = min(b.burst(), b.level+rate*elapsed)
-	b.at = max(b.at, now)
+	b.level += rate * elapsed
+	b.borrow(0)
+	b.level, b.at = min(b.burst(), b.level), max(b.at, now)
+}
+
+// borrow takes tokens for backfill.
+func (b *bucket) borrow(tokens float64) {
+	paid := min(b.owed+tokens, max(0, b.level-b.burst()/2))
+	b.level, b.owed = b.level-paid, b.owed+tokens-paid
 }
 
 // changeRate never gives more than the highest rate so far would have, since a team may change its own rate at will.

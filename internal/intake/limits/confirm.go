@@ -17,11 +17,13 @@ import (
 type Estimate struct {
 	total bool // max_series
 	pools map[Pool]bool
+	// endedBefore is EndedBefore for those series.
+	endedBefore int64
 }
 
 // Add takes in the limits of another.
 func (e *Estimate) Add(other Estimate) {
-	e.total = e.total || other.total
+	e.total, e.endedBefore = e.total || other.total, max(e.endedBefore, other.endedBefore)
 	e.addPools(maps.Keys(other.pools))
 }
 
@@ -39,11 +41,11 @@ func (e *Estimate) addPools(pools iter.Seq[Pool]) {
 func (l *Limiter) Confirm(ctx context.Context, t *tenant.Tenant, e Estimate) *Refusal {
 	const doubt = "the room that tenant %s has left under this limit is kept for series that are on their way, and may be free again shortly. " +
 		"Points of its existing series are stored"
-	if e.total && !l.isAtMaxSeries(ctx, t) {
+	if e.total && !l.isAtMaxSeries(ctx, t, e.endedBefore) {
 		return Refuse(MaxSeries, 2*time.Second, doubt, t.ID)
 	}
 	pools := slices.Collect(maps.Keys(e.pools))
-	if len(pools) == 0 || l.owner.containment.AreFull(ctx, t, l.clock.Now(), l.owners(t), pools) {
+	if len(pools) == 0 || l.owner.containment.AreFull(ctx, t, l.clock.Now(), l.owners(t), pools, e.endedBefore) {
 		return nil
 	}
 	if slices.ContainsFunc(pools, Pool.isBudget) {
@@ -53,25 +55,23 @@ func (l *Limiter) Confirm(ctx context.Context, t *tenant.Tenant, e Estimate) *Re
 }
 
 // isAtMaxSeries counts at most once in recountAfter while the answer is yes, as it is throughout a burst.
-func (l *Limiter) isAtMaxSeries(ctx context.Context, t *tenant.Tenant) bool {
+func (l *Limiter) isAtMaxSeries(ctx context.Context, t *tenant.Tenant, endedBefore int64) bool {
 	state, now := l.stateOf(t), l.clock.Mono()
 	state.mu.Lock()
-	isKnown := state.fullUnder == t && now-state.fullAt < recountAfter
+	isKnown := state.fullUnder == t && state.fullFor >= endedBefore && now-state.fullAt < recountAfter
 	state.mu.Unlock()
 	if isKnown {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
-	defer cancel()
 	c, total := l.seriesRequest(t), 0
-	for _, n := range l.owner.gatherCounts(ctx, &c) {
-		total += n
+	for _, n := range l.owner.gatherCounts(ctx, &c, endedBefore) {
+		total += n.active - n.ended
 	}
 	if total < c.maxSeries {
 		return false
 	}
 	state.mu.Lock()
 	defer state.mu.Unlock()
-	state.fullAt, state.fullUnder = now, t
+	state.fullAt, state.fullUnder, state.fullFor = now, t, endedBefore
 	return true
 }

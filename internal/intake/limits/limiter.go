@@ -37,6 +37,9 @@ type Config struct {
 	Placement Placement
 	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
 	Active func(p model.Partition, tenant string) (int, bool)
+	// Ended, if set, is shard.Shard.Ended for that replica.
+	Ended func(p model.Partition, tenant string, before int64) int
+	CatchUp CatchUp
 	// Unknown returns the positions of the series that are not active in this node's replica of p, and whether that
 	// replica leads. Without a replica they are all unknown.
 	Unknown func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
@@ -71,7 +74,8 @@ type tenantState struct {
 
 	mu         sync.Mutex
 	points     bucket
-	unreported int
+	// unreported and unreportedBackfill are the points of which the quota owner has yet to hear.
+	unreported, unreportedBackfill int
 	reporting  bool
 	usage      float64
 	busiest    topMetrics
@@ -84,6 +88,7 @@ type tenantState struct {
 	// fullAt is when a count last found the tenant at max_series, and fullUnder has the settings of that time.
 	fullAt    time.Duration
 	fullUnder *tenant.Tenant
+	fullFor int64 // its endedBefore
 }
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
@@ -171,8 +176,13 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 	if refusal := state.afford(t, points, backfill); refusal != nil {
 		return refusal
 	}
-	state.points.level -= float64(points)
-	state.unreported += points
+	if backfill {
+		state.points.borrow(float64(points))
+		state.unreportedBackfill += points
+	} else {
+		state.points.level -= float64(points)
+		state.unreported += points
+	}
 	if !state.reporting && state.worthReporting() {
 		state.reporting = true
 		go l.report(t, state)
@@ -185,7 +195,7 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 func (state *tenantState) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
 	need := 1.0
 	if backfill {
-		need = min(float64(points)+state.points.burst()/2, state.points.burst())
+		need = min(float64(points)+state.points.burst()/2, state.points.burst()) + state.points.owed
 	}
 	if state.points.level >= need {
 		return nil
@@ -207,7 +217,7 @@ func (l *Limiter) TarpitDelay(tenant string, bytes int64) time.Duration {
 }
 
 func (state *tenantState) worthReporting() bool {
-	return float64(state.unreported) >= state.points.burst()/200
+	return float64(state.unreported+state.unreportedBackfill) >= state.points.burst()/200
 }
 
 // report tells the quota owner what this intake has let in, and learns what the others have.
@@ -216,13 +226,14 @@ func (l *Limiter) report(t *tenant.Tenant, state *tenantState) {
 	defer state.mu.Unlock()
 	for state.worthReporting() {
 		c := quotaRequest{tenant: t.ID, generation: t.Generation, pointsRate: state.points.rate, points: state.unreported}
-		state.unreported = 0
+		c.backfillPoints, state.unreported, state.unreportedBackfill = state.unreportedBackfill, 0, 0
 		state.mu.Unlock()
 		g := l.ask(context.Background(), t, &c)
 		state.mu.Lock()
 		if state.points.rate == c.pointsRate {
 			state.points.fill(c.pointsRate, l.clock.Mono())
 			state.points.level = min(state.points.level, g.pointsLevel-float64(state.unreported))
+			state.points.owed = max(state.points.owed, g.backfillOwed)
 			state.usage = g.pointsUsage
 		}
 	}
@@ -246,7 +257,7 @@ func (l *Limiter) seriesWithinLimits(ctx context.Context, t *tenant.Tenant, fres
 	if repeat {
 		return make([]byte, len(fresh)), refusal
 	}
-	c.fresh = idsOf(fresh)
+	c.fresh, c.endedBefore = idsOf(fresh), EndedBefore(fresh, l.clock.Now())
 	g := l.ask(ctx, t, &c)
 	first := bytes.IndexByte(g.allowed, 0)
 	if first < 0 {
@@ -297,6 +308,7 @@ func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 			c.seriesRate = 0
 		}
 	}
+	c.maxSeries = BesideFormerNames(c.maxSeries, t, l.clock.Now())
 	return c
 }
 

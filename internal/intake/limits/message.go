@@ -37,11 +37,15 @@ type quotaRequest struct {
 	pointsRate float64
 	points     int      // let in since the last quota request
 	fresh      []uint64 // the series that it wants to create, by ID.Lo
+	// backfillPoints is as points. endedBefore is EndedBefore for the fresh series, or 0.
+	backfillPoints int
+	endedBefore int64
 }
 
 // A quotaGrant answers a quota request.
 type quotaGrant struct {
 	pointsLevel float64
+	backfillOwed float64
 	pointsUsage float64 // per second, in the whole cluster
 	active      int
 	seriesUsage float64 // asked for per second, in the whole cluster
@@ -60,6 +64,9 @@ func (c *quotaRequest) encode() ([]byte, error) {
 		PointsRate: c.pointsRate,
 		Points:     uint64(c.points),
 		NewSeries:  c.fresh,
+
+		BackfillPoints: uint64(c.backfillPoints),
+		EndedBefore: c.endedBefore,
 	})
 }
 
@@ -79,6 +86,9 @@ func (c *quotaRequest) decode(body []byte) error {
 		pointsRate: m.PointsRate,
 		points:     clampCount(m.Points),
 		fresh:      m.NewSeries,
+
+		backfillPoints: clampCount(m.BackfillPoints),
+		endedBefore: m.EndedBefore,
 	}
 	return nil
 }
@@ -86,6 +96,7 @@ func (c *quotaRequest) decode(body []byte) error {
 func (g *quotaGrant) encode() ([]byte, error) {
 	return proto.Marshal(&limitspb.QuotaGrant{
 		PointsLevel:   g.pointsLevel,
+		BackfillOwed: g.backfillOwed,
 		PointsUsage:   g.pointsUsage,
 		ActiveSeries:  uint64(g.active),
 		SeriesUsage:   g.seriesUsage,
@@ -105,6 +116,7 @@ func (g *quotaGrant) decode(body []byte, fresh int) error {
 	}
 	*g = quotaGrant{
 		pointsLevel: m.PointsLevel,
+		backfillOwed: m.BackfillOwed,
 		pointsUsage: m.PointsUsage,
 		active:      clampCount(m.ActiveSeries),
 		seriesUsage: m.SeriesUsage,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -58,21 +59,65 @@ func (l *Limiter) allowMoved(ctx context.Context, t *tenant.Tenant, fresh []mode
 	if t.Layout.Fixed() {
 		return true
 	}
+	return l.allowActive(ctx, t, allowed, func(i int, ask func(model.Partition, model.SeriesID)) {
+		for _, p := range l.otherHomes(t.Layout, &fresh[i]) {
+			ask(p, fresh[i].ID)
+		}
+	})
+}
+
+// Renamed is a Limiter for one request of a tenant that has just changed how it names series.
+type Renamed struct {
+	*Limiter
+	// Former has the IDs that a series would have had before.
+	Former map[model.SeriesID][]model.SeriesID
+}
+
+// BesideFormerNames returns a limit on series, doubled while the tenant's renamed series count under both names.
+func BesideFormerNames(limit int, t *tenant.Tenant, now time.Time) int {
+	for _, r := range t.Renamings {
+		if now.Sub(time.UnixMilli(r.At)) < tenant.RenamingLasts+longestActive {
+			return max(limit, 2*limit) // It may be near the largest int.
+		}
+	}
+	return limit
+}
+
+// allowRenamed is allowMoved for series that are active under a former name.
+func (l *Limiter) allowRenamed(
+	ctx context.Context, t *tenant.Tenant, fresh []model.Series, former map[model.SeriesID][]model.SeriesID, allowed []byte,
+) (sure bool) {
+	if len(former) == 0 {
+		return true
+	}
+	homes := t.Layout.Homes(l.clock.Now())
+	return l.allowActive(ctx, t, allowed, func(i int, ask func(model.Partition, model.SeriesID)) {
+		for _, id := range former[fresh[i].ID] {
+			for _, at := range homes {
+				ask(t.Layout.Route(id, at), id)
+			}
+		}
+	})
+}
+
+// allowActive allows each refused position for which one of the series that askAbout names is active in its partition.
+// It reports whether all the others are certain to have none.
+func (l *Limiter) allowActive(ctx context.Context, t *tenant.Tenant, allowed []byte, askAbout func(i int, ask func(model.Partition, model.SeriesID))) (sure bool) {
 	var questions []*question
 	byPartition := map[model.Partition]*question{}
-	for i := range fresh {
+	for i := range allowed {
 		if allowed[i] != 0 {
 			continue
 		}
-		for _, p := range l.otherHomes(t.Layout, &fresh[i]) {
+		askAbout(i, func(p model.Partition, id model.SeriesID) {
 			if byPartition[p] == nil {
 				byPartition[p] = &question{partition: p}
 				questions = append(questions, byPartition[p])
 			}
 			q := byPartition[p]
 			q.positions = append(q.positions, i)
-			q.ids = model.AppendID(q.ids, fresh[i].ID)
-		}
+			q.ids = model.AppendID(q.ids, id)
+		})
 	}
 	isOpen := func(q *question) bool {
 		return !q.answered && slices.ContainsFunc(q.positions, func(i int) bool { return allowed[i] == 0 })

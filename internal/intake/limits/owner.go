@@ -2,18 +2,14 @@ package limits
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 )
 
 const (
@@ -43,6 +39,10 @@ type QuotaOwner struct {
 	clock     clock.Clock
 
 	containment Containment
+	catchUp CatchUp
+	ended func(p model.Partition, tenant string, before int64) int
+	// endedCounts has a count for each endedKey.
+	endedCounts sync.Map
 
 	mu       sync.Mutex
 	accounts map[string]*account
@@ -70,6 +70,10 @@ type account struct {
 	// hadRoom says that the last count found room for its request, if need be that of dropped series.
 	hadRoom bool
 
+	// ended has what counts since endedAt have found, by their endedBefore.
+	ended map[int64]int
+	endedAt time.Duration
+
 	// The series granted lately, which may not be in any count yet. Each has the releases at that time. Asking for one
 	// again is free until the next release, which may have given its room to another.
 	recent, older map[uint64]uint32
@@ -78,7 +82,7 @@ type account struct {
 
 func newQuotaOwner(cfg Config) *QuotaOwner {
 	owner := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
-	owner.containment = cfg.Containment
+	owner.containment, owner.catchUp, owner.ended = cfg.Containment, cfg.CatchUp, cfg.Ended
 	owner.network.Handle(methodQuota, owner.serveQuota)
 	owner.network.Handle(methodCount, owner.serveCount)
 	return owner
@@ -100,8 +104,9 @@ func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant
 	now := owner.clock.Mono()
 	a.points.fill(c.pointsRate, now)
 	a.points.level -= float64(c.points)
-	a.pointsUsage.add(float64(c.points), now)
-	g := quotaGrant{pointsLevel: a.points.level, pointsUsage: a.pointsUsage.perSecond()}
+	a.points.borrow(float64(c.backfillPoints))
+	a.pointsUsage.add(float64(c.points+c.backfillPoints), now)
+	g := quotaGrant{pointsLevel: a.points.level, backfillOwed: a.points.owed, pointsUsage: a.pointsUsage.perSecond()}
 	if len(c.fresh) == 0 {
 		return g
 	}
@@ -109,6 +114,7 @@ func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant
 	if a.needsCount(c, now) {
 		owner.count(context.WithoutCancel(ctx), c, a)
 	}
+	c.headroom += owner.endedRoom(context.WithoutCancel(ctx), c, a, now)
 	a.grantSeries(c, now, &g)
 	return g
 }
@@ -128,6 +134,7 @@ func (owner *QuotaOwner) accountOf(tenant string, generation uint64) *account {
 
 // sweep drops the accounts that have been idle for long enough to say nothing.
 func (owner *QuotaOwner) sweep() {
+	owner.endedCounts.Clear()
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
 	now := owner.clock.Mono()
@@ -196,7 +203,9 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	}
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
-	maps.Copy(a.counts, owner.gatherCounts(ctx, c))
+	for p, n := range owner.gatherCounts(ctx, c, 0) {
+		a.counts[p] = n.active
+	}
 	total := 0
 	for _, n := range a.counts {
 		total += n
@@ -207,65 +216,7 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	a.countedFor = c.maxSeries
 }
 
-// gatherCounts leaves out the partitions that do not answer in time.
-func (owner *QuotaOwner) gatherCounts(ctx context.Context, c *quotaRequest) map[model.Partition]int {
-	counted := map[model.Partition]int{}
-	scatter.Gather[model.Partition, map[model.Partition]int]{
-		Replicas: owner.placement.Replicas,
-		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (map[model.Partition]int, error) {
-			return owner.askCounts(ctx, node, c.tenant, asked)
-		},
-		Take: func(_ []model.Partition, counts map[model.Partition]int) { maps.Copy(counted, counts) },
-		Quality: func(p model.Partition) scatter.Quality {
-			_, ok := counted[p]
-			return scatter.QualityOf(ok, ok)
-		},
-		Hedge: countHedge,
-	}.Run(ctx, c.partitions)
-	return counted
-}
-
 // corrected returns the estimate, given a count that may lack the latest grants.
 func (a *account) corrected(total int) int {
 	return min(max(a.estimate, total), total+len(a.recent)+len(a.older))
-}
-
-// askCounts leaves out the partitions of which the node has no replica.
-func (owner *QuotaOwner) askCounts(ctx context.Context, node rpc.NodeID, tenant string, partitions []model.Partition) (map[model.Partition]int, error) {
-	body, err := proto.Marshal(&limitspb.CountRequest{Tenant: tenant, Partitions: convert[uint32](partitions)})
-	if err != nil {
-		return nil, err
-	}
-	answer, err := owner.network.Call(ctx, node, rpc.Control, methodCount, body)
-	if err != nil {
-		return nil, err
-	}
-	var response limitspb.CountResponse
-	if err := proto.Unmarshal(answer, &response); err != nil {
-		return nil, fmt.Errorf("decoding the series counts of node %v: %w", node, err)
-	}
-	if len(response.Held) != len(partitions) || len(response.ActiveSeries) != len(partitions) {
-		return nil, fmt.Errorf("node %v did not send one series count for each of %d partitions", node, len(partitions))
-	}
-	counts := map[model.Partition]int{}
-	for i, p := range partitions {
-		if response.Held[i] {
-			counts[p] = clampCount(response.ActiveSeries[i])
-		}
-	}
-	return counts, nil
-}
-
-func (owner *QuotaOwner) serveCount(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request limitspb.CountRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
-		return nil, fmt.Errorf("decoding a request for series counts: %w", err)
-	}
-	var response limitspb.CountResponse
-	for _, p := range request.Partitions {
-		n, held := owner.active(model.Partition(p), request.Tenant)
-		response.Held = append(response.Held, held)
-		response.ActiveSeries = append(response.ActiveSeries, uint64(n))
-	}
-	return proto.Marshal(&response)
 }

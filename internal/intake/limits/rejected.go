@@ -17,7 +17,7 @@ type Containment interface {
 	// OverCap returns which of some new series have no room, by ID.Lo, each with the pool that is full.
 	OverCap(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, fresh []model.Series) map[uint64]Pool
 	// AreFull reports whether a count shows each of some pools to have all that it may.
-	AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []Pool) bool
+	AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []Pool, endedBefore int64) bool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
 	// Release has as many of those forgotten as are needed, and returns how many of the active ones no longer count.
@@ -86,17 +86,27 @@ func noRoom(t *tenant.Tenant, full Pool, series model.Labels) *Refusal {
 // the positions of those that may. The series of rejected metrics take none of the tenant's quota.
 // A series that is new only to its partition, because the tenant has been resharded, is always allowed.
 func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
+	return Renamed{Limiter: l}.Series(ctx, t, fresh)
+}
+
+// Series is Limiter.Series, but also allows a series whose former self is active.
+func (r Renamed) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
+	l := r.Limiter
 	allowed, refusal := l.newSeries(ctx, t, fresh)
 	if refusal == nil {
 		return nil, nil
 	}
+	if refusal.Final {
+		refusal.Estimate.endedBefore = EndedBefore(fresh, l.clock.Now())
+	}
 	sure := l.allowMoved(ctx, t, fresh, allowed)
+	sure = l.allowRenamed(ctx, t, fresh, r.Former, allowed) && sure
 	switch {
 	case !slices.Contains(allowed, 0):
 		return nil, nil
 	case !sure && refusal.Final:
 		return allowed, Refuse(Unavailable, time.Second,
-			"tenant %s has been resharded, and a partition cannot say just now whether some series are new; send them again", t.ID)
+			"tenant %s has been resharded or has renamed its series, and a partition cannot say just now whether some series are new; send them again", t.ID)
 	}
 	return allowed, refusal
 }

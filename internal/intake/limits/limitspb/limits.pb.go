@@ -42,7 +42,11 @@ type QuotaRequest struct {
 	// The low 64 bits of the ID of each series that the intake wants to create.
 	NewSeries []uint64 `protobuf:"fixed64,8,rep,packed,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
 	// Which tenant of the name this is. Release 0.1.0 neither sends nor reads it.
-	Generation    uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As points, for backfill. Release 0.5.0 has neither this nor the next field.
+	BackfillPoints uint64 `protobuf:"varint,31,opt,name=backfill_points,json=backfillPoints,proto3" json:"backfill_points,omitempty"`
+	// As in CountRequest, for the time of the new series' points.
+	EndedBefore   int64 `protobuf:"zigzag64,32,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +144,20 @@ func (x *QuotaRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *QuotaRequest) GetBackfillPoints() uint64 {
+	if x != nil {
+		return x.BackfillPoints
+	}
+	return 0
+}
+
+func (x *QuotaRequest) GetEndedBefore() int64 {
+	if x != nil {
+		return x.EndedBefore
+	}
+	return 0
+}
+
 // QuotaGrant answers a QuotaRequest.
 type QuotaGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +172,9 @@ type QuotaGrant struct {
 	// Whether series_rate, rather than max_series, stopped some series.
 	LimitedByRate bool `protobuf:"varint,5,opt,name=limited_by_rate,json=limitedByRate,proto3" json:"limited_by_rate,omitempty"`
 	// One byte for each of new_series: 1 if it may be created, and 0 if not.
-	Allowed       []byte `protobuf:"bytes,6,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	Allowed []byte `protobuf:"bytes,6,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// The points of backfill that the bucket has yet to pay for.
+	BackfillOwed  float64 `protobuf:"fixed64,7,opt,name=backfill_owed,json=backfillOwed,proto3" json:"backfill_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,12 +251,21 @@ func (x *QuotaGrant) GetAllowed() []byte {
 	return nil
 }
 
+func (x *QuotaGrant) GetBackfillOwed() float64 {
+	if x != nil {
+		return x.BackfillOwed
+	}
+	return 0
+}
+
 // CountRequest is the body of limits.count, a call from a quota owner to a node that has replicas of the tenant's partitions.
 type CountRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The partitions whose series are to be counted.
-	Partitions    []uint32 `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []uint32 `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// Unless it is 0, it also asks for the series that a backlog has brought, and that have no point from this time on.
+	EndedBefore   int64 `protobuf:"zigzag64,3,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,13 +314,22 @@ func (x *CountRequest) GetPartitions() []uint32 {
 	return nil
 }
 
+func (x *CountRequest) GetEndedBefore() int64 {
+	if x != nil {
+		return x.EndedBefore
+	}
+	return 0
+}
+
 // CountResponse answers a CountRequest. Both lists have one element for each partition that was asked for.
 type CountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether the node has a replica of the partition.
+	// Whether the node has a replica of the partition that has all that was committed.
 	Held []bool `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
 	// The tenant's active series in that replica.
-	ActiveSeries  []uint64 `protobuf:"varint,2,rep,packed,name=active_series,json=activeSeries,proto3" json:"active_series,omitempty"`
+	ActiveSeries []uint64 `protobuf:"varint,2,rep,packed,name=active_series,json=activeSeries,proto3" json:"active_series,omitempty"`
+	// Those of them that the request's ended_before means, if it has one. Release 0.5.0 sends none.
+	EndedSeries   []uint64 `protobuf:"varint,3,rep,packed,name=ended_series,json=endedSeries,proto3" json:"ended_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +374,13 @@ func (x *CountResponse) GetHeld() []bool {
 func (x *CountResponse) GetActiveSeries() []uint64 {
 	if x != nil {
 		return x.ActiveSeries
+	}
+	return nil
+}
+
+func (x *CountResponse) GetEndedSeries() []uint64 {
+	if x != nil {
+		return x.EndedSeries
 	}
 	return nil
 }
@@ -462,7 +507,7 @@ var File_internal_intake_limits_limitspb_limits_proto protoreflect.FileDescripto
 
 const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"\n" +
-	",internal/intake/limits/limitspb/limits.proto\x12\x0ftidemark.limits\"\x9a\x02\n" +
+	",internal/intake/limits/limitspb/limits.proto\x12\x0ftidemark.limits\"\xe6\x02\n" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -480,7 +525,9 @@ const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"new_series\x18\b \x03(\x06R\tnewSeries\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x1e \x01(\x04R\n" +
-	"generation\"\xdc\x01\n" +
+	"generation\x12'\n" +
+	"\x0fbackfill_points\x18\x1f \x01(\x04R\x0ebackfillPoints\x12!\n" +
+	"\fended_before\x18  \x01(\x12R\vendedBefore\"\x81\x02\n" +
 	"\n" +
 	"QuotaGrant\x12!\n" +
 	"\fpoints_level\x18\x01 \x01(\x01R\vpointsLevel\x12!\n" +
@@ -488,15 +535,18 @@ const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"\ractive_series\x18\x03 \x01(\x04R\factiveSeries\x12!\n" +
 	"\fseries_usage\x18\x04 \x01(\x01R\vseriesUsage\x12&\n" +
 	"\x0flimited_by_rate\x18\x05 \x01(\bR\rlimitedByRate\x12\x18\n" +
-	"\aallowed\x18\x06 \x01(\fR\aallowed\"F\n" +
+	"\aallowed\x18\x06 \x01(\fR\aallowed\x12#\n" +
+	"\rbackfill_owed\x18\a \x01(\x01R\fbackfillOwed\"i\n" +
 	"\fCountRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\rR\n" +
-	"partitions\"H\n" +
+	"partitions\x12!\n" +
+	"\fended_before\x18\x03 \x01(\x12R\vendedBefore\"k\n" +
 	"\rCountResponse\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\bR\x04held\x12#\n" +
-	"\ractive_series\x18\x02 \x03(\x04R\factiveSeries\"\\\n" +
+	"\ractive_series\x18\x02 \x03(\x04R\factiveSeries\x12!\n" +
+	"\fended_series\x18\x03 \x03(\x04R\vendedSeries\"\\\n" +
 	"\fKnownRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
