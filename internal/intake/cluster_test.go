@@ -109,7 +109,9 @@ type node struct {
 
 	containment *containment.Service
 
-	paused atomic.Bool
+	// returning says that the node applies no entries, as one that has yet to fetch them.
+	returning atomic.Bool
+	paused    atomic.Bool
 	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
 	confirmations atomic.Pointer[atomic.Int64]
 	time          *heartbeat.NodeTime
@@ -212,11 +214,13 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.metrics = prometheus.NewRegistry()
 	n.containment = containment.New(containment.Config{
 		Catalog: nodeCatalog{c, n}, Network: n, Clock: &c.clock, CountActive: n.store.CountActive, Replicas: n.set,
+		CatchUp: n.catchUp,
 	})
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
 		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected, Containment: n.containment,
+		CatchUp: n.catchUp,
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
@@ -260,6 +264,13 @@ func (n *node) Call(ctx context.Context, to rpc.NodeID, class rpc.Class, m rpc.M
 	}), to, class, m, body)
 }
 
+func (n *node) catchUp(ctx context.Context, _ model.Partition) error {
+	if n.returning.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
 func (*node) Linger(time.Duration) {}
 
 func (n *node) Status(g multiraft.Group) (multiraft.Status, bool) {
@@ -295,8 +306,9 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 		var result any
 		var err error
 		for _, other := range c.nodes {
-			replica, _ := other.set.Get(model.Partition(g))
-			result, err = replica.Apply(0, entry)
+			if replica, _ := other.set.Get(model.Partition(g)); !other.returning.Load() {
+				result, err = replica.Apply(0, entry)
+			}
 		}
 		var onApply func(model.Partition)
 		if isWrite {

@@ -171,6 +171,8 @@ type request struct {
 	lacksCutoff bool
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
 	endings []model.Series
+	// formerIDs has, for its renamed series, those that they replace. See successors.go.
+	formerIDs map[model.SeriesID][]model.SeriesID
 	stamping
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration

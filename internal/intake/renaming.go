@@ -45,7 +45,9 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 		return err
 	}
 	goesOn := map[xxh3.Uint128]bool{}
-	if each(r.tenant, func(s *model.Series) { goesOn[xxh3.Hash128(s.Labels)] = true }) != nil {
+	hasher := model.NewHasher(r.tenant.Seed(in.writer.seed), r.Tenant)
+	var ids []model.SeriesID
+	if each(r.tenant, func(s *model.Series) { goesOn[xxh3.Hash128(s.Labels)], ids = true, append(ids, hasher.ID(s.Labels)) }) != nil {
 		return
 	}
 	room := j.kept.rules.PartBytes
@@ -54,12 +56,15 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 			continue
 		}
 		// A request that the former settings refuse has begun no series under them.
+		var formerIDs []model.SeriesID
 		_ = each(r.tenant.WithNaming(renaming.Former), func(s *model.Series) {
+			formerIDs = append(formerIDs, hasher.ID(s.Labels))
 			if !goesOn[xxh3.Hash128(s.Labels)] && room > 0 && len(s.Points)+len(s.Histograms) > 0 {
 				r.endings = append(r.endings, endingOf(s))
 				room -= maxEncodedSize(&r.endings[len(r.endings)-1])
 			}
 		})
+		r.noteFormerIDs(ids, formerIDs)
 	}
 }
 

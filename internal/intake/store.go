@@ -79,15 +79,16 @@ func (in *Intake) storeParts(ctx context.Context, j *job, r *request) (all Writt
 	if noMemory != nil {
 		return Written{}, noMemory
 	}
+	// No limit refuses the successor of a running series, so those have all begun.
+	if err := in.endRenamed(ctx, r, r.endings); err != nil {
+		return Written{}, err
+	}
 	if limited != nil {
 		r.noteLeftOut(j.overLimit)
 		return Written{}, limited
 	}
 	if uncompared != nil {
 		return Written{}, uncompared
-	}
-	if err := in.endRenamed(ctx, r, r.endings); err != nil {
-		return Written{}, err
 	}
 	all.Dropped = j.builder.Dropped
 	all.SkippedStrings = j.builder.SkippedStrings
@@ -213,7 +214,7 @@ func (in *Intake) beginStoring(ctx context.Context, j *job, r *request) {
 // writeSeries writes the decoded series by the layout that the request has.
 func (in *Intake) writeSeries(ctx context.Context, j *job, r *request) error {
 	if j.paused {
-		return in.writer.awaitAcks(ctx, &j.write, in.limiter)
+		return in.writer.awaitAcks(ctx, &j.write, in.limiterOf(r))
 	}
 	if err := in.awaitAside(ctx, j, r); err != nil {
 		return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
@@ -224,7 +225,7 @@ func (in *Intake) writeSeries(ctx context.Context, j *job, r *request) error {
 	}
 	j.write.source = r.source()
 	sender := in.senderTag(r, j.builder.Newest)
-	return in.writer.write(ctx, &j.write, r.tenant, class, sender, j.builder.Series, in.limiter)
+	return in.writer.write(ctx, &j.write, r.tenant, class, sender, j.builder.Series, in.limiterOf(r))
 }
 
 // confirmSettings must precede a final refusal. A sender drops what is refused for good, so if the refusal rests on the

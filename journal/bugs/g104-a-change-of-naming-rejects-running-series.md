@@ -10,7 +10,7 @@ Cause: Guesses at intake
 
 ## Known issue
 
-A change of naming has running series rejected by a limit that they fit in. No test shows it yet.
+A change of a Datadog host's stored tags renames its series, which then count twice for 20 minutes. A budget, a cap or `max_series` that is over half full can refuse them. No test shows it yet.
 
 ## How it showed
 
@@ -35,3 +35,14 @@ From reading. The renamed series are fresh to `Limiter.Series`, and the former o
 ## The same mistake elsewhere
 
 `rejected_metrics` should reject every running series of its metrics after such a change. `ha_replica_label`, `otlp_*`, `datadog_normalize_names`, and a Datadog host's stored tags rename series in the same way.
+
+## What was fixed
+
+A change of settings is treated as a resharding is. Each request is read by the former naming too, so the intake knows what its series were called. One whose former self is active passes every limit. Since both names count, the limits are doubled for 35 minutes, so that a 400 still means that the true number has reached them.
+The former series are also ended if other series of the request get 503, so no sum doubles then. `TestNoLimitRefusesARunningSeriesUnderItsNewName` in `internal/intake` has all three limits, beside a burst that takes the doubled room.
+
+The two readings are paired by position. If a naming changes the number of a request's series, a series may be paired with a neighbour. That matters only in a request that mixes running series with new ones, beyond the doubled limit.
+
+## What is left
+
+A host's former tags are not in its request, so its series would have to be read before they are judged. That has not been tried.

@@ -63,7 +63,7 @@ type periodKey struct {
 }
 
 func (s *Service) accountOf(q *admitRequest) *account {
-	const aboutCurrent = 2 * limits.SeriesIdle
+	const aboutCurrent = limits.SeriesIdle + time.Minute
 	key := periodKey{accountKey: q.accountKey}
 	if s.cfg.Clock.Now().Sub(time.UnixMilli(q.EndedBefore)) > aboutCurrent {
 		key.endedBefore = q.EndedBefore

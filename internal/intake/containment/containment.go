@@ -53,7 +53,7 @@ type Config struct {
 	// ListActive is shard.Store's too. With Replicas, it lets shards forget dropped series. Both may be nil.
 	ListActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) ([]model.SeriesID, error)
 	Replicas   *partition.Set
-	CatchUp limits.CatchUp
+	CatchUp    limits.CatchUp
 	// Recorded returns the metrics that Tidemark itself writes for a tenant. No relabelling applies to them.
 	Recorded func(tenant string) map[string]bool
 	Guard    *crashguard.Guard // optional

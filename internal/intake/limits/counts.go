@@ -43,12 +43,9 @@ func (catchUp CatchUp) Current(ctx context.Context, partitions []model.Partition
 
 // A backlog brings, within seconds, series that followed each other over hours. They are active for SeriesIdle after they
 // arrive, but would never have been active together. So a new series is judged without those that had ended by its own time.
-const (
-	// endedStep is how finely that time is told, so that requests can share their counts.
-	endedStep = 5 * time.Minute
-	// longestActive is how long after its last point a series that came on time may be active.
-	longestActive = SeriesIdle + SeriesIdle/4
-)
+
+// endedStep is how finely that time is told, so that requests can share their counts.
+const endedStep = 5 * time.Minute
 
 // EndedBefore returns the time before which a series must have ended to take no room from some new ones.
 func EndedBefore(fresh []model.Series, now time.Time) int64 {
@@ -64,8 +61,11 @@ func EndedBefore(fresh []model.Series, now time.Time) int64 {
 	return EndedBeforeTime(time.UnixMilli(min(newest, now.UnixMilli())))
 }
 
-// EndedBeforeTime is EndedBefore for series whose newest point has some time.
-func EndedBeforeTime(newest time.Time) int64 { return newest.Add(-longestActive).Truncate(endedStep).UnixMilli() }
+// EndedBeforeTime is EndedBefore for series whose newest point has some time. It rounds so that no series counts for
+// longer than it would have if it had come on time.
+func EndedBeforeTime(newest time.Time) int64 {
+	return newest.Add(endedStep - SeriesIdle).Truncate(endedStep).UnixMilli()
+}
 
 // A count is a tenant's active series in one partition, and how many of those have ended.
 type count struct{ active, ended int }

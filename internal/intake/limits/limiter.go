@@ -38,7 +38,7 @@ type Config struct {
 	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
 	Active func(p model.Partition, tenant string) (int, bool)
 	// Ended, if set, is shard.Shard.Ended for that replica.
-	Ended func(p model.Partition, tenant string, before int64) int
+	Ended   func(p model.Partition, tenant string, before int64) int
 	CatchUp CatchUp
 	// Unknown returns the positions of the series that are not active in this node's replica of p, and whether that
 	// replica leads. Without a replica they are all unknown.
@@ -72,14 +72,14 @@ type Limiter struct {
 type tenantState struct {
 	limiter *Limiter
 
-	mu         sync.Mutex
-	points     bucket
+	mu     sync.Mutex
+	points bucket
 	// unreported and unreportedBackfill are the points of which the quota owner has yet to hear.
 	unreported, unreportedBackfill int
-	reporting  bool
-	usage      float64
-	busiest    topMetrics
-	refusals   bucket
+	reporting                      bool
+	usage                          float64
+	busiest                        topMetrics
+	refusals                       bucket
 
 	growing      topMetrics
 	refusal      *Refusal
@@ -88,7 +88,7 @@ type tenantState struct {
 	// fullAt is when a count last found the tenant at max_series, and fullUnder has the settings of that time.
 	fullAt    time.Duration
 	fullUnder *tenant.Tenant
-	fullFor int64 // its endedBefore
+	fullFor   int64 // its endedBefore
 }
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.

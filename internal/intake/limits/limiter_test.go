@@ -363,9 +363,26 @@ func FuzzCounts(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		owner := newQuotaOwner(Config{Network: echo(body), Active: new(world).active})
 		_, _ = owner.serveCount(t.Context(), 0, body)
-		counts, _ := owner.askCounts(t.Context(), 2, "team", []model.Partition{3, 4})
+		counts, _ := owner.askCounts(t.Context(), 2, &limitspb.CountRequest{Tenant: "team", Partitions: []uint32{3, 4}})
 		for _, n := range counts {
-			require.GreaterOrEqual(t, n, 0)
+			require.GreaterOrEqual(t, min(n.active, n.ended), 0)
 		}
+	})
+}
+
+func TestBackfillTakesOnlyWhatLiveDataLeaves(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const rate, live, seconds, request = 1000, 100, 300, 29_000
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = rate })
+		imported := 0
+		for second := range seconds {
+			if w.limiters[second%2].Points(w.tenant, nil, request, true) == nil {
+				imported += request
+			}
+			time.Sleep(time.Second)
+			require.Nil(t, w.limiters[second%4].Points(w.tenant, nil, live, false), "after %d s", second)
+		}
+		require.InDelta(t, (rate-live)*seconds, imported, 2*request)
+		time.Sleep(time.Second)
 	})
 }

@@ -39,18 +39,18 @@ type quotaRequest struct {
 	fresh      []uint64 // the series that it wants to create, by ID.Lo
 	// backfillPoints is as points. endedBefore is EndedBefore for the fresh series, or 0.
 	backfillPoints int
-	endedBefore int64
+	endedBefore    int64
 }
 
 // A quotaGrant answers a quota request.
 type quotaGrant struct {
-	pointsLevel float64
+	pointsLevel  float64
 	backfillOwed float64
-	pointsUsage float64 // per second, in the whole cluster
-	active      int
-	seriesUsage float64 // asked for per second, in the whole cluster
-	byRate      bool    // it was the rate, not the total, that stopped some series
-	allowed     []byte  // for each fresh series, 1 or 0
+	pointsUsage  float64 // per second, in the whole cluster
+	active       int
+	seriesUsage  float64 // asked for per second, in the whole cluster
+	byRate       bool    // it was the rate, not the total, that stopped some series
+	allowed      []byte  // for each fresh series, 1 or 0
 }
 
 func (c *quotaRequest) encode() ([]byte, error) {
@@ -66,7 +66,7 @@ func (c *quotaRequest) encode() ([]byte, error) {
 		NewSeries:  c.fresh,
 
 		BackfillPoints: uint64(c.backfillPoints),
-		EndedBefore: c.endedBefore,
+		EndedBefore:    c.endedBefore,
 	})
 }
 
@@ -88,7 +88,7 @@ func (c *quotaRequest) decode(body []byte) error {
 		fresh:      m.NewSeries,
 
 		backfillPoints: clampCount(m.BackfillPoints),
-		endedBefore: m.EndedBefore,
+		endedBefore:    m.EndedBefore,
 	}
 	return nil
 }
@@ -96,7 +96,7 @@ func (c *quotaRequest) decode(body []byte) error {
 func (g *quotaGrant) encode() ([]byte, error) {
 	return proto.Marshal(&limitspb.QuotaGrant{
 		PointsLevel:   g.pointsLevel,
-		BackfillOwed: g.backfillOwed,
+		BackfillOwed:  g.backfillOwed,
 		PointsUsage:   g.pointsUsage,
 		ActiveSeries:  uint64(g.active),
 		SeriesUsage:   g.seriesUsage,
@@ -115,13 +115,13 @@ func (g *quotaGrant) decode(body []byte, fresh int) error {
 		return fmt.Errorf("a quota grant has %d answers for %d series", len(m.Allowed), fresh)
 	}
 	*g = quotaGrant{
-		pointsLevel: m.PointsLevel,
+		pointsLevel:  m.PointsLevel,
 		backfillOwed: m.BackfillOwed,
-		pointsUsage: m.PointsUsage,
-		active:      clampCount(m.ActiveSeries),
-		seriesUsage: m.SeriesUsage,
-		byRate:      m.LimitedByRate,
-		allowed:     m.Allowed,
+		pointsUsage:  m.PointsUsage,
+		active:       clampCount(m.ActiveSeries),
+		seriesUsage:  m.SeriesUsage,
+		byRate:       m.LimitedByRate,
+		allowed:      m.Allowed,
 	}
 	return nil
 }

@@ -76,7 +76,7 @@ type Renamed struct {
 // BesideFormerNames returns a limit on series, doubled while the tenant's renamed series count under both names.
 func BesideFormerNames(limit int, t *tenant.Tenant, now time.Time) int {
 	for _, r := range t.Renamings {
-		if now.Sub(time.UnixMilli(r.At)) < tenant.RenamingLasts+longestActive {
+		if now.Sub(time.UnixMilli(r.At)) < tenant.RenamingLasts+SeriesIdle+SeriesIdle/4 {
 			return max(limit, 2*limit) // It may be near the largest int.
 		}
 	}

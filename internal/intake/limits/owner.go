@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -39,8 +38,8 @@ type QuotaOwner struct {
 	clock     clock.Clock
 
 	containment Containment
-	catchUp CatchUp
-	ended func(p model.Partition, tenant string, before int64) int
+	catchUp     CatchUp
+	ended       func(p model.Partition, tenant string, before int64) int
 	// endedCounts has a count for each endedKey.
 	endedCounts sync.Map
 
@@ -71,7 +70,7 @@ type account struct {
 	hadRoom bool
 
 	// ended has what counts since endedAt have found, by their endedBefore.
-	ended map[int64]int
+	ended   map[int64]int
 	endedAt time.Duration
 
 	// The series granted lately, which may not be in any count yet. Each has the releases at that time. Asking for one
@@ -111,10 +110,12 @@ func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant
 		return g
 	}
 	a.rotate(now)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), countTimeout)
+	defer cancel()
 	if a.needsCount(c, now) {
-		owner.count(context.WithoutCancel(ctx), c, a)
+		owner.count(ctx, c, a)
 	}
-	c.headroom += owner.endedRoom(context.WithoutCancel(ctx), c, a, now)
+	c.headroom += owner.endedRoom(ctx, c, a, now)
 	a.grantSeries(c, now, &g)
 	return g
 }
@@ -201,8 +202,6 @@ func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account)
 	if a.counts == nil {
 		a.counts = map[model.Partition]int{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
-	defer cancel()
 	for p, n := range owner.gatherCounts(ctx, c, 0) {
 		a.counts[p] = n.active
 	}
