@@ -14,7 +14,10 @@ import (
 func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	for {
 		resharded, err := w.catalog.Resharded(ctx, t)
-		if err == nil {
+		if err == nil && resharded.Epoch() != t.Epoch() {
+			// The write was let in by the earlier epoch, and must not be stamped with the later.
+			return nil, limits.Refuse(limits.Unavailable, time.Second, "%v", tenant.ErrSuperseded)
+		} else if err == nil {
 			return resharded, nil
 		}
 		if !forward.Pause(ctx) {

@@ -276,7 +276,7 @@ func (w *Writer) awaitAcks(ctx context.Context, job *write, limiter seriesLimite
 
 // appendStamp appends what tells a leader which tenant of the name a batch is for.
 func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, source uint32) []byte {
-	stamp := batch.Stamp{Generation: t.Generation, Source: source}
+	stamp := batch.Stamp{Generation: t.Generation, Source: source, Epoch: t.Epoch()}
 	if class != forward.Derived {
 		stamp.Revision, stamp.ReplicaLabel = t.Revision, t.Settings.ReplicaLabelSum()
 	}

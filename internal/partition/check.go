@@ -67,6 +67,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = history.CheckEntry(in.Rest())
 	case kindSave:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.SaveEntry))
+	case kindLeastEpochs:
+		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.LeastEpochsEntry))
 	case kindRecovery:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.RecoveryEntry))
 	default:

@@ -156,6 +156,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
 		r.datedDeletions.forget(e.Tenant)
 		delete(r.deleters, e.Tenant)
+		r.leastEpochs.forget(e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)
 		r.watermark.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)

@@ -61,6 +61,8 @@ func (r *Replica) proposeFor(caller *tenant.Caller, entry []byte, done func(resu
 		done(nil, err)
 	} else if caller != nil && r.knownDeletions.versions[caller.Tenant] > caller.Generation {
 		done(nil, tenant.ErrDeleted)
+	} else if caller != nil && caller.Epoch != nil && *caller.Epoch < r.LeastEpoch(caller.Tenant) {
+		done(nil, tenant.ErrSuperseded)
 	} else {
 		r.proposeChecked(entry, done)
 	}

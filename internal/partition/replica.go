@@ -54,6 +54,7 @@ const (
 	kindHistory
 	kindEpoch
 	kindWriteInPeriod
+	kindLeastEpochs
 )
 
 // Replica is one node's copy of a partition.
@@ -77,6 +78,7 @@ type Replica struct {
 	fencedAtDeletion map[string]int
 	knownDeletions   knownDeletions
 	appliedDeletions knownDeletions
+	leastEpochs      leastEpochs
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
@@ -276,6 +278,8 @@ func (r *Replica) Apply(index uint64, entry []byte) (result any, err error) {
 		err = r.saves.apply(in.Rest())
 	case kindEpoch:
 		r.applyEpoch(in.Uvarint(), index)
+	case kindLeastEpochs:
+		err = r.applyLeastEpochs(in.Rest())
 	case kindRecovery:
 		err = r.applyRecovery(in.Rest())
 	default:
@@ -300,6 +304,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		RecoveredAt:    r.RecoveredAt(),
 		Epochs:         r.Epochs(),
 		Deleters:       r.snapshotDeleters(),
+		LeastEpochs:    r.leastEpochs.snapshot(),
 	}
 	encodeRules := r.rules.Capture()
 	encodeMetadata, encodePagers := r.metadata.Capture(), r.pagers.Capture()
@@ -384,6 +389,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.recoveredAt.Store(snapshot.RecoveredAt)
 	r.epochs.logged.Store(new(shard.Epochs(snapshot.Epochs)))
 	r.restoreDeleters(snapshot.Deleters)
+	r.leastEpochs.raise(snapshot.LeastEpochs...)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)

@@ -20,6 +20,8 @@ type BatchResult struct {
 	Stale bool
 	// Deleted says that the batch is for a tenant that has been deleted, and that none of it was stored.
 	Deleted bool
+	// Superseded says that the batch is from before its tenant's least epoch, and that none of it was stored.
+	Superseded bool
 	// AfterCut says that the period in which the batch was compared has ended, and that none of it was stored.
 	AfterCut bool
 	// Unknown lists the positions of the series that came without labels and that the shard does not know. The
@@ -31,7 +33,9 @@ type BatchResult struct {
 }
 
 // Failed reports whether the batch was not stored in full, so that the intake must send it again.
-func (b BatchResult) Failed() bool { return b.Stale || b.Deleted || b.AfterCut || len(b.Unknown) > 0 }
+func (b BatchResult) Failed() bool {
+	return b.Stale || b.Deleted || b.Superseded || b.AfterCut || len(b.Unknown) > 0
+}
 
 // ProposeWrite proposes one entry that holds the given batches. via identifies the intake that they came through.
 // If done gets no error, each batch that has not Failed is durable.
@@ -107,6 +111,8 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 		from.Sender, from.Via = p.Sender, cmp.Or(p.Stamp.Source, intake)
 		if p.Predates(r.deletedTenants[p.Tenant]) {
 			results = append(results, BatchResult{Batch: i, Deleted: true})
+		} else if p.Stamp.Epoch < r.leastEpochs.byTenant[p.Tenant] {
+			results = append(results, BatchResult{Batch: i, Superseded: true})
 		} else if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			results = append(results, BatchResult{Batch: i, Stale: true})
 		} else {

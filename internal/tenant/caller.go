@@ -8,6 +8,8 @@ import (
 var (
 	// ErrDeleted ends a request whose tenant has been deleted, whether or not there is a later one of the name.
 	ErrDeleted = errors.New("the tenant has been deleted since this request began, or this node had not heard of it; send the request again")
+	// ErrSuperseded ends a write or a deletion from an earlier Tenant.Epoch than a partition's.
+	ErrSuperseded = errors.New("the tenant has been promoted, here or in another cluster, and this node had not heard of it; send the request again")
 	// ErrRevoked ends a request whose token has been revoked since it was checked.
 	ErrRevoked = errors.New("the token has been revoked")
 )
@@ -22,6 +24,8 @@ type Caller struct {
 	Generation uint64 `json:"generation,omitempty"`
 	// Token is the ID of its token, and is empty if that is not one of the catalog's.
 	Token string `json:"token,omitempty"`
+	// Epoch, if set, is the Tenant.Epoch in which the request may change a partition.
+	Epoch *uint64 `json:"-"`
 	// Catalog is the copy that let the request in. It is nil on the other nodes.
 	Catalog Judge `json:"-"`
 }

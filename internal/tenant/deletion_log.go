@@ -27,11 +27,16 @@ type DeletionMark struct {
 type KeptDeletion struct {
 	After  uint64 `json:"after,omitempty"`
 	Series []byte `json:"series"`
+	// At is when it ended, from cluster version 12.
+	At int64 `json:"at,omitempty"`
 }
 
 // Append returns the log with one more deletion.
-func (l DeletionLog) Append(id uint64, series []byte) DeletionLog {
-	kept := append(slices.Clip(l.Kept), KeptDeletion{After: l.End.ID, Series: series})
+func (l DeletionLog) Append(id uint64, series []byte) DeletionLog { return l.AppendAt(id, series, 0) }
+
+// AppendAt is Append for a deletion whose time is known.
+func (l DeletionLog) AppendAt(id uint64, series []byte, at int64) DeletionLog {
+	kept := append(slices.Clip(l.Kept), KeptDeletion{After: l.End.ID, Series: series, At: at})
 	first, bytes := len(kept)-1, len(series)
 	for first > 0 && len(kept)-first < mostKeptDeletions && bytes+len(kept[first-1].Series) <= mostKeptBytes {
 		first--
@@ -50,6 +55,14 @@ func (l DeletionLog) After(m DeletionMark) ([]KeptDeletion, bool) {
 		return rest, true
 	}
 	return nil, false
+}
+
+// Next returns the place after the first of some deletions that After has returned.
+func (l DeletionLog) Next(lacking []KeptDeletion) DeletionMark {
+	if len(lacking) <= 1 {
+		return l.End
+	}
+	return DeletionMark{Count: l.End.Count - int64(len(lacking)) + 1, ID: lacking[1].After}
 }
 
 // Predates reports whether a mark is from before all that is kept of a log, and so cannot be compared with it.

@@ -44,7 +44,40 @@ type Region struct {
 	LastEnded uint64      `json:"last_ended,omitempty"`
 	// Retired is kept while the tenant is followed, and after it has yielded.
 	Retired RetiredRules `json:"retired,omitempty"`
+
+	// The rest are kept from cluster version 12.
+
+	// Born tells the tenant from another of its name and generation, which a catalog that has gone back can make. It is the
+	// time at which the first catalog made it, or for an older one, at which that was first asked for it. A copy has its original's.
+	Born int64 `json:"born,omitempty"`
+	// Epoch is read through Tenant.Epoch.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// MayBeFilled is set from a promotion until the first deletion of its own, which shuts out the copies that are still on their way.
+	MayBeFilled bool `json:"may_be_filled,omitempty"`
+	// Mended is the time of this cluster's latest loss, after which the tenant's copy has begun again from nothing.
+	Mended int64 `json:"mended,omitempty"`
+	// Kept is what a copy has, and the recovered catalog of the peer lacks.
+	Kept Kept `json:"kept,omitzero"`
+	// Edits are kept while the tenant is followed, and after it has yielded. A promotion begins them anew.
+	Edits Edits `json:"edits,omitempty"`
 }
+
+// Epoch is the tenant's right to write, as this copy of the catalog knows it. A partition refuses the writes and deletions of an
+// earlier one, once it has been told. It is 0 for most tenants.
+//
+// Epochs are times, so that a catalog that has gone back gets above all that it has forgotten by the time of its recovery.
+func (t *Tenant) Epoch() uint64 { return max(t.Region.Epoch, t.RecoveryEpoch) }
+
+// Kept is what a standby holds on to while a recovery of the other cluster's catalog is open. Nobody has deleted any of it.
+type Kept struct {
+	// RecoveredAt is the time of that recovery.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
+	// Items are what that catalog lacked when it was first seen, and has lacked since, in order. It is immutable.
+	Items []Item `json:"items,omitempty"`
+}
+
+// IsMended reports whether a loss of this cluster's is made up for by copying the tenant again.
+func (t *Tenant) IsMended(lostAt int64) bool { return lostAt <= t.Region.Mended }
 
 // Copied says what a copy has. Both times are 0 until it has the history.
 type Copied struct {

@@ -50,6 +50,8 @@ type Tenant struct {
 	Region      Region
 	// Losses are those that the catalog knows of, accepted or not. Each partition also knows its own latest recovery.
 	Losses []Loss
+	// RecoveryEpoch, from cluster version 12, is the time of the catalog's latest recovery. See Epoch.
+	RecoveryEpoch uint64
 	// RestoredThrough is the time of the latest recovery after which the points that were set aside have been restored.
 	RestoredThrough int64
 	// Local may be nil. It is the one part that changes, and the copies of a Tenant share it.

@@ -12,7 +12,7 @@ import (
 // unconfirmed: it may write, and its other scopes wait until an operator confirms it.
 //
 // Invariants:
-//   - An ID that has been in Revoked is never in Tokens again.
+//   - An ID that has been in Revoked is never in Tokens again, but for the case of DeletedTenant.Tokens.
 //   - A token that the catalog has not issued itself is unconfirmed until ConfirmTokens names it.
 //
 // All changes in this file are made from cluster version 11. See journal/restored-tokens.md.

@@ -40,6 +40,8 @@ type attempt struct {
 	KeepAll bool `json:"keep_all,omitempty"`
 	// NoteRaises has a change of settings record the retentions that it raises. See retention.go.
 	NoteRaises bool `json:"note_raises,omitempty"`
+	// At is when it was sent, from cluster version 12.
+	At int64 `json:"at,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -77,6 +79,11 @@ func (s *state) applyAttempt(a attempt) error {
 	if !s.meetsCondition(a.Change) {
 		return invalid("%v", ErrConflict)
 	}
+	if a.Inherited && !s.mayInherit(a.Change) {
+		return invalid("%v", ErrConflict)
+	}
+	s.sentAt = a.At
+	edited := s.beforeEdit(a.Change)
 	id, growth := s.effect(a.Change)
 	if a.KeepAll && a.Room != 0 && (growth > 0 || a.PutGroup != nil) {
 		a.Room += s.parsedByOthers(id)
@@ -95,6 +102,7 @@ func (s *state) applyAttempt(a attempt) error {
 	if err := s.apply(a.Change); err != nil {
 		return err
 	}
+	s.noteEdits(edited)
 	s.noteRaises(retentions)
 	if a.NoteRejection != nil || (a.Configure != nil && BindsLikeRetention(a.Configure.Overrides)) {
 		s.retentionsVersion = s.Version
@@ -112,11 +120,13 @@ func (s *state) applyAttempt(a attempt) error {
 	return nil
 }
 
-// Change is one change of the catalog. Exactly one field is set, besides IfMatch.
+// Change is one change of the catalog. Exactly one field is set, besides IfMatch and Inherited.
 type Change struct {
 	// IfMatch, from cluster version 10, has one rule group or a pager saved or deleted only if it has one of the ETags
 	// in this text. An empty text asks that there be none, and "*" that there be any.
 	IfMatch *string `json:"if_match,omitempty"`
+	// Inherited, from cluster version 12, says that the change was made in a cluster that has yielded. See bequest.go.
+	Inherited bool `json:"inherited,omitempty"`
 
 	// Join adds a member, or updates the addresses, zone, roles and versions of a known one.
 	// A new member at the peer address of an old one inherits its replicas.
@@ -379,6 +389,12 @@ func (s *state) configure(c Configure) error {
 	}
 	if !exists && s.Link != nil {
 		record.Region.LostAt = s.Link.UnseenUntil
+	}
+	if !exists {
+		record.Region.Born = s.sentAt
+	}
+	if inherits {
+		record.Region.Epoch = s.Epoch // A partition that the deletion has not reached may have the predecessor's least epoch.
 	}
 	record.Overrides = record.Overrides.Merge(c.Overrides)
 	settings, err := s.settings(record)

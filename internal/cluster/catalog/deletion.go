@@ -26,6 +26,11 @@ type DeletedTenant struct {
 	Pending bool `json:"pending,omitempty"`
 	// AlertmanagerURLs are kept while it is pending, so that its alerts can be resolved.
 	AlertmanagerURLs []string `json:"alertmanager_urls,omitempty"`
+	// WasCopy, from cluster version 12, says that it was a standby. Its alerts are another cluster's, and are not resolved.
+	WasCopy bool `json:"was_copy,omitempty"`
+	// Tokens, from cluster version 12, are the IDs of those that the deletion has revoked. It may have been made to have the tenant
+	// copied from another cluster instead, as after a restore, and then they count again if they do there.
+	Tokens []string `json:"tokens,omitempty"`
 }
 
 // FinishDeletion says that all of a tenant's partitions have committed its deletion.
@@ -35,13 +40,22 @@ type FinishDeletion struct {
 }
 
 func (s *state) deleteTenant(id string) {
+	record, exists := s.Tenants[id]
+	isV12 := !s.Versions.Current.WritesV11()
+	wasCopy, tokens := isV12 && record.Region.Standby, []string(nil)
 	// Every copy must list the revoked tokens in the same order.
 	for _, token := range slices.Sorted(maps.Keys(s.Tokens)) {
-		if s.Tokens[token].Tenant == id {
+		switch {
+		case s.Tokens[token].Tenant != id:
+		case wasCopy:
+			delete(s.Tokens, token) // Nobody has revoked it.
+		case isV12:
+			tokens = append(tokens, token)
+			fallthrough
+		default:
 			s.revoke(token)
 		}
 	}
-	record, exists := s.Tenants[id]
 	if !exists {
 		return
 	}
@@ -56,7 +70,12 @@ func (s *state) deleteTenant(id string) {
 		s.Deleted = map[string]DeletedTenant{}
 	}
 	s.lastDeletion = s.Version
-	s.Deleted[id] = DeletedTenant{Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true, AlertmanagerURLs: urls}
+	s.Deleted[id] = DeletedTenant{
+		Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true, AlertmanagerURLs: urls, WasCopy: wasCopy, Tokens: tokens,
+	}
+	if isV12 {
+		s.awaitYieldOfDeleted(id, record)
+	}
 }
 
 func (s *state) finishDeletion(c FinishDeletion) {
@@ -80,7 +99,7 @@ func (s Snapshot) WithDeletions(forgotten map[string]DeletedTenant) (Snapshot, e
 		next.Version = max(next.Version, d.Version)
 		if next.generation(id) < d.Version {
 			next.deleteTenant(id)
-			d.AlertmanagerURLs = next.Deleted[id].AlertmanagerURLs
+			d.AlertmanagerURLs, d.WasCopy = next.Deleted[id].AlertmanagerURLs, next.Deleted[id].WasCopy
 		}
 		if next.Deleted == nil {
 			next.Deleted = map[string]DeletedTenant{}
@@ -169,4 +188,9 @@ func (c *Catalog) PendingDeletion(id string) uint64 {
 		}
 		return 0
 	})
+}
+
+// LastDeletion changes whenever a tenant is deleted.
+func (c *Catalog) LastDeletion() uint64 {
+	return read(c, func(s *state) uint64 { return s.lastDeletion })
 }

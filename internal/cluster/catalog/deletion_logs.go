@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -22,7 +23,7 @@ func (s *state) confirmDeletions(marks map[string]tenant.DeletionMark) {
 	for id, mark := range marks {
 		s.editRegion(id, func(r *tenant.Region) {
 			*r = s.Tenants[id].followedRegion()
-			r.Deleted = r.Deleted.Confirm(mark)
+			r.Deleted, r.Born = r.Deleted.Confirm(mark), cmp.Or(r.Born, s.sentAt)
 		})
 	}
 }
@@ -33,7 +34,7 @@ func (s *state) keepForStandbys(d RecentDeletion) {
 		return
 	}
 	s.editRegion(d.Tenant, func(r *tenant.Region) {
-		r.Deleted, r.LastEnded = r.Deleted.Append(d.ID, d.Series), d.ID
+		r.Deleted, r.LastEnded = r.Deleted.AppendAt(d.ID, d.Series, s.sentAt), d.ID
 	})
 }
 

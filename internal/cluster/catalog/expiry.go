@@ -29,6 +29,10 @@ func (c *Catalog) MayExpire(ctx context.Context, id string, retention time.Durat
 	if !ok {
 		return true
 	}
+	// The retention may have been raised in the other cluster since the copy last heard from that.
+	if t.Region.Standby && c.Copied(id).IsBehind(c.cfg.Clock.Now()) {
+		return false
+	}
 	if !t.Expiring && t.Settings.Retention() == retention {
 		ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 		defer cancel()

@@ -144,6 +144,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 				KeepAll: true, NoteRaises: change.Configure != nil,
 			}
 		})
+		if !c.Versions().Current.WritesV11() {
+			a.At = c.cfg.Clock.Now().UnixMilli()
+		}
 		entry, err := json.Marshal(a)
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
@@ -331,7 +334,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, ErrOtherRun, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
 		if reason == err.Error() {
 			return err
 		}

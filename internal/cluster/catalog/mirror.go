@@ -35,6 +35,10 @@ type Profile struct {
 	Record   TenantRecord     `json:"record"`
 	Settings *tenant.Settings `json:"settings"`
 	Tokens   []Token          `json:"tokens,omitempty"`
+	// These are in a change from cluster version 12. Born is as in tenant.Region. RecoveredAt is the catalog's for as long as what it
+	// has forgotten may yet be put back: until the tenant's loss is accepted, and the retentions are confirmed.
+	Born        int64 `json:"born,omitempty"`
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
 
 // Common is what a catalog has beside its tenants, and a standby of all of them needs.
@@ -57,9 +61,12 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 			record := s.Tenants[id]
 			d := Document{Groups: s.RuleGroups[id], Pager: s.Pagers[id], Deleted: t.Region.Deleted, Of: t}
 			d.Profile = Profile{
-				Tenant: id, Term: t.Region.Term, LostAt: max(t.LatestLoss(), t.Region.LostAt), Settings: &t.Settings, Tokens: tokens[id],
+				Tenant: id, Term: t.Region.Term, LostAt: lostAt(t), Settings: &t.Settings, Tokens: tokens[id],
 				Seed: t.Seed(s.InitialCluster.Cluster.Seed), GapAt: max(t.Region.PromotedAt, t.Region.PeerGapAt), Handover: t.Handover(),
-				Record: TenantRecord{Overrides: record.Overrides, Generation: record.Generation}.withNotesOf(record),
+				Record: TenantRecord{Overrides: record.Overrides, Generation: record.Generation}.withNotesOf(record), Born: t.Region.Born,
+			}
+			if (s.UnconfirmedRetentions || !t.Settings.AcceptsLoss(s.RecoveredAt)) && !t.IsMended(s.RecoveredAt) {
+				d.RecoveredAt = s.RecoveredAt
 			}
 			if t.Deletions.Last != t.Region.LastEnded {
 				d.Deleting = t.Deletions.Last
@@ -68,6 +75,14 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 		}
 		return all
 	})
+}
+
+// lostAt returns the time of the latest loss of a tenant's that the catalog knows of.
+func lostAt(t *tenant.Tenant) int64 {
+	if t.IsMended(t.LatestLoss()) {
+		return t.Region.LostAt
+	}
+	return max(t.LatestLoss(), t.Region.LostAt)
 }
 
 // Common returns that of this catalog.
@@ -150,6 +165,9 @@ func (s *state) mirrorProfile(m Mirror) error {
 	if !s.Link.Covers(id) || p.Settings == nil || (exists && (!s.isCopy(id) || old.Region.Generation != p.Record.Generation)) {
 		return invalid("tenant %s is not being copied", id)
 	}
+	if born := old.Region.Born; born != 0 && p.Born != 0 && born != p.Born {
+		return invalid("the other cluster has forgotten it, and has made another of its name; promote or delete it here")
+	}
 	overrides, err := s.overridesFor(p)
 	if err != nil {
 		return invalid("%v", err)
@@ -159,31 +177,85 @@ func (s *state) mirrorProfile(m Mirror) error {
 			overrides[name] = json.RawMessage("null")
 		}
 	}
+	kept, revokedWithPredecessor := s.keep(m, overrides), s.Deleted[id].Tokens
 	if err := s.configure(Configure{Tenant: id, Overrides: overrides}); err != nil {
 		return err
 	}
 	record := s.Tenants[id].withNotesOf(p.Record)
 	r := &record.Region
 	if !exists {
-		*r = tenant.Region{Standby: true, Peer: s.Link.Cluster, Generation: p.Record.Generation, Repeated: m.Repeated, Seed: p.Seed, Began: m.At}
+		*r = tenant.Region{Standby: true, Peer: s.Link.Cluster, Generation: p.Record.Generation, Repeated: m.Repeated, Seed: p.Seed, Began: m.At, Epoch: r.Epoch}
 	}
 	r.Term, r.LostAt, r.PeerGapAt, r.Handover, r.Sum = p.Term, max(r.LostAt, p.LostAt), p.GapAt, p.Handover, m.Sum
+	r.Born, r.Kept = cmp.Or(p.Born, r.Born), kept
 	_ = s.setTenant(id, record) // The settings have just been checked.
 	s.retentionsVersion = s.Version
-	s.mirrorTokens(id, p.Tokens)
-	named := map[[2]string]bool{}
+	s.mirrorTokens(id, p.Tokens, revokedWithPredecessor)
+	for _, item := range s.itemsNotIn(m) {
+		if _, isKept := slices.BinarySearch(kept.Items, item); !isKept {
+			s.dropItem(id, item)
+		}
+	}
+	return nil
+}
+
+// itemsNotIn returns, in order, the rule groups, the pager and the tokens that a copy has and its profile lacks.
+func (s *state) itemsNotIn(m Mirror) (items []tenant.Item) {
+	id, named := m.Profile.Tenant, map[[2]string]bool{}
 	for _, name := range m.Groups {
 		named[name] = true
 	}
 	for _, g := range s.RuleGroups[id] {
 		if !named[[2]string{g.Namespace, g.Name}] {
-			s.deleteGroups(DeleteGroups{Tenant: id, Namespace: g.Namespace, Name: g.Name})
+			items = append(items, tenant.GroupItem(g.Namespace, g.Name))
 		}
 	}
-	if !m.HasPager {
+	if !m.HasPager && s.Pagers[id] != nil {
+		items = append(items, tenant.PagerItem)
+	}
+	for _, token := range s.Tokens {
+		if token.Tenant == id && !slices.ContainsFunc(m.Profile.Tokens, func(t Token) bool { return t.ID == token.ID }) {
+			items = append(items, tenant.TokenItem(token.ID))
+		}
+	}
+	slices.Sort(items)
+	return items
+}
+
+// dropItem takes one of itemsNotIn from a copy. It revokes no token, since only the other cluster can say that somebody has.
+func (s *state) dropItem(id string, item tenant.Item) {
+	if namespace, name, isGroup := item.Group(); isGroup {
+		s.deleteGroups(DeleteGroups{Tenant: id, Namespace: namespace, Name: name})
+	} else if token, isToken := item.Token(); isToken && s.Versions.Current.WritesV11() {
+		s.revoke(token)
+	} else if isToken {
+		delete(s.Tokens, token)
+	} else {
 		s.deletePager(id)
 	}
-	return nil
+}
+
+// keep returns what a copy holds on to while the other catalog's recovery is open, since that may have forgotten it. What goes from
+// that catalog after the recovery has been deleted by a person. It also changes the overrides, so that no point expires sooner.
+func (s *state) keep(m Mirror, overrides tenant.Overrides) tenant.Kept {
+	p, t := m.Profile, s.tenants[m.Profile.Tenant]
+	kept := tenant.Kept{RecoveredAt: p.RecoveredAt}
+	if p.RecoveredAt == 0 || t == nil {
+		return kept
+	}
+	before := t.Region.Kept
+	kept.Items = slices.DeleteFunc(s.itemsNotIn(m), func(item tenant.Item) bool {
+		return before.RecoveredAt == p.RecoveredAt && !slices.Contains(before.Items, item)
+	})
+	if days := t.Settings.RetentionDays; days > p.Settings.RetentionDays {
+		overrides["retention_days"] = strconv.AppendFloat(nil, days, 'f', -1, 64)
+		kept.Items = append(kept.Items, tenant.SettingItem("retention_days"))
+	}
+	if len(p.Settings.RetentionRules) > 0 && !slices.Equal(t.Settings.RetentionRules, p.Settings.RetentionRules) {
+		overrides["retention_rules"] = json.RawMessage("[]")
+	}
+	slices.Sort(kept.Items)
+	return kept
 }
 
 // overridesFor returns a profile's own, and whatever else this cluster's template would set otherwise. It names the number of
@@ -214,17 +286,16 @@ func (s *state) overridesFor(p *Profile) (tenant.Overrides, error) {
 	return overrides, nil
 }
 
-func (s *state) mirrorTokens(id string, tokens []Token) {
-	// Every copy must list the revoked tokens in the same order.
-	for _, token := range s.tokensByTenant(func(other string) bool { return other == id })[id] {
-		if !slices.ContainsFunc(tokens, func(t Token) bool { return t.ID == token.ID }) {
-			s.revoke(token.ID)
-		}
-	}
+// mirrorTokens adds a profile's tokens. See DeletedTenant.Tokens for the last argument.
+func (s *state) mirrorTokens(id string, tokens []Token, revokedWithPredecessor []string) {
 	for _, token := range tokens {
-		if token.Tenant == id {
-			s.putCopiedToken(token)
+		if token.Tenant != id {
+			continue
 		}
+		if slices.Contains(revokedWithPredecessor, token.ID) {
+			s.Revoked = slices.DeleteFunc(slices.Clone(s.Revoked), func(revoked string) bool { return revoked == token.ID })
+		}
+		s.putCopiedToken(token)
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *state) noteRestored(c NoteRestored) {
 // setRecovery is setTenant for a change of only these fields. It decodes no settings, since it may be called for every tenant.
 func (s *state) setRecovery(id string, record TenantRecord) {
 	t := *s.tenants[id]
-	t.Losses, t.RestoredThrough = s.lossesOf(record), record.RestoredThrough
+	t.Losses, t.RecoveryEpoch, t.RestoredThrough = s.lossesOf(record), s.recoveryEpoch(), record.RestoredThrough
 	s.Tenants[id], s.tenants[id] = record, &t
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// This file has what both clusters keep when one follows the other, and mirror.go what a standby copies into its catalog.
+// This file has what both clusters keep when one follows the other, mirror.go what a standby copies into its catalog, and takeover.go how they change places.
 //
 // Invariants:
 //   - Only a tenant that is a standby of the linked cluster takes a change of the copy's, so a late one does nothing after a promotion.
@@ -35,6 +35,10 @@ type Link struct {
 	UnseenUntil int64 `json:"unseen_until,omitempty"`
 
 	Shares [Shares]Progress `json:"shares,omitzero"`
+	// Runs has the epoch of each share's Run, from cluster version 12.
+	Runs [Shares]uint64 `json:"runs,omitzero"`
+	// Deleted, from cluster version 12, has the promoted tenants that were deleted here, until the other cluster has yielded them.
+	Deleted map[string]Yield `json:"deleted,omitempty"`
 }
 
 // Covers reports whether a name is followed. The link may be nil.
@@ -55,10 +59,13 @@ type Progress struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// A RegionChange is made from cluster version 11. One of the fields after Peer is set.
+// A RegionChange is made from cluster version 11. One of the fields after Peer and By is set.
 type RegionChange struct {
 	// Peer is the ID of the other cluster.
 	Peer uint64 `json:"peer,omitempty"`
+	// By, from cluster version 12, is the run that makes a change for the link. Begin starts one.
+	By    *Run `json:"by,omitempty"`
+	Begin *Run `json:"begin,omitempty"`
 
 	// Follow adds to the link. Unfollow takes a tenant from it, or with an empty name ends it.
 	Follow   *Link    `json:"follow,omitempty"`
@@ -72,6 +79,11 @@ type RegionChange struct {
 	Filled   map[string]uint64              `json:"filled,omitempty"`
 	// FilledAt goes with Filled. The other cluster's rules had stopped by then.
 	FilledAt int64 `json:"filled_at,omitempty"`
+	// LostAt goes with Filled, from cluster version 12, and raises that of some tenants. Mended goes with Restart, and raises the tenant's.
+	LostAt map[string]int64 `json:"lost_at,omitempty"`
+	Mended int64            `json:"mended,omitempty"`
+	// Yielded, from cluster version 12, takes tenants out of the Link's Deleted.
+	Yielded []string `json:"yielded,omitempty"`
 	// Seen ends the Link's UnseenUntil of that time.
 	Seen int64 `json:"seen,omitempty"`
 	// Recorded adds to the former rules of each tenant's Handover. It needs no link.
@@ -99,23 +111,6 @@ type Retire struct {
 	Tenant  string                   `json:"tenant"`
 	At      int64                    `json:"at"`
 	Reaches map[string]time.Duration `json:"reaches"`
-}
-
-// Promote has a standby's tenant take over, or with an empty name all of them.
-type Promote struct {
-	Tenant string `json:"tenant,omitempty"`
-	At     int64  `json:"at"`
-}
-
-// Yield makes a tenant a standby of the cluster in which its copy has been promoted.
-type Yield struct {
-	Tenant string `json:"tenant"`
-	// Generation is the tenant's in the cluster that yields, and Successor that in the other. The rest are as in the promoted tenant's Region.
-	Generation uint64              `json:"generation,omitempty"`
-	Successor  uint64              `json:"successor,omitempty"`
-	Term       uint64              `json:"term"`
-	Copied     tenant.Copied       `json:"copied,omitzero"`
-	Repeated   tenant.DeletionMark `json:"repeated,omitzero"`
 }
 
 // CheckRegions says so if the upgrade must be finalized first.
@@ -146,7 +141,8 @@ func (s *state) isStandby(id string) bool {
 	if t := s.tenants[id]; t != nil {
 		return t.Region.Standby
 	}
-	return s.Link.Covers(id) && tenant.CheckID(id) == nil
+	deleted := s.Deleted[id]
+	return (deleted.Pending && deleted.WasCopy) || (s.Link.Covers(id) && tenant.CheckID(id) == nil)
 }
 
 // Copied returns what a tenant has of the one that it is or was a copy of.
@@ -207,18 +203,30 @@ func (s *state) changeRegions(c RegionChange) error {
 		s.retire(*c.Retire)
 	case s.Link == nil || s.Link.Cluster != c.Peer:
 		return invalid("this cluster no longer follows that one")
+	case c.Begin != nil:
+		return s.beginRun(*c.Begin)
+	case !s.isRunning(c.By):
+		return invalid("%v", ErrOtherRun)
 	case c.Mirror != nil:
 		return s.mirror(*c.Mirror)
 	case c.Advance != nil && 0 <= c.Advance.Share && c.Advance.Share < Shares:
 		s.advance(*c.Advance)
 	case c.Repeated != nil:
 		for id, mark := range c.Repeated {
-			s.editCopy(id, func(r *tenant.Region) { r.Repeated = mark })
+			if s.isCopy(id) || (c.By != nil && s.Tenants[id].Region.PromotedAt != 0) {
+				s.editRegion(id, func(r *tenant.Region) { r.Repeated = mark })
+			}
 		}
 	case c.Restart != "":
-		s.editCopy(c.Restart, func(r *tenant.Region) { r.Current, r.Copied = false, tenant.Copied{} })
+		s.editCopy(c.Restart, func(r *tenant.Region) {
+			if r.Current, r.Copied = false, (tenant.Copied{}); c.Mended > r.Mended {
+				r.Mended, r.Sum = c.Mended, 0
+			}
+		})
 	case c.Filled != nil:
-		s.endGaps(c.Filled, c.FilledAt)
+		s.endGaps(c)
+	case c.Yielded != nil:
+		s.forgetYielded(c.Yielded)
 	case c.Seen != 0:
 		if link := *s.Link; link.UnseenUntil == c.Seen {
 			link.UnseenUntil, s.Link = 0, &link
@@ -316,7 +324,7 @@ func (s *state) uncover(id string) {
 }
 
 func (s *state) dropIdleLink() {
-	if s.Link == nil || s.Link.All || len(s.Link.Tenants) > 0 || s.Link.UnseenUntil != 0 {
+	if s.Link == nil || s.Link.All || len(s.Link.Tenants) > 0 || s.Link.UnseenUntil != 0 || len(s.Link.Deleted) > 0 {
 		return
 	}
 	for _, t := range s.tenants {
@@ -339,78 +347,6 @@ func (s *state) advance(c Advance) {
 	}
 }
 
-func (s *state) promote(c Promote) error {
-	if _, exists := s.Tenants[c.Tenant]; c.Tenant != "" && !exists {
-		return invalid("there is no tenant %s here", c.Tenant)
-	}
-	for _, id := range s.named(c.Tenant) {
-		record := s.Tenants[id]
-		if !record.Region.Standby {
-			continue
-		}
-		s.freeze(id)
-		record = s.Tenants[id]
-		r := &record.Region
-		r.Standby, r.Term, r.PromotedAt, r.Sum = false, r.Term+1, c.At, 0
-		// The old cluster may come to follow this one, from now on. The log goes on from what both have deleted.
-		r.Followed, r.LastEnded = true, record.Deletions.Last
-		r.Deleted = tenant.DeletionLog{End: tenant.DeletionMark{Count: r.Repeated.Count, ID: r.Repeated.ID}}
-		if r.Repeated.Count < 0 {
-			r.Deleted.End = tenant.DeletionMark{ID: uint64(c.At)}
-		}
-		record.Awaiting = tenant.Awaiting{MissingFrom: min(r.Copied.Through, c.At), Since: c.At, Promoted: true}
-		record.Samplings = record.Samplings.Ended(c.At, func(uint64) bool { return true })
-		t := *s.tenants[id]
-		if !t.MarksRecords() {
-			r.Handover = tenant.Handover{From: c.At}
-		}
-		r.Handover.From, r.Handover.At = min(r.Handover.From, record.Awaiting.MissingFrom), c.At
-		t.Region, t.Awaiting, t.Samplings = record.Region, record.Awaiting, record.Samplings
-		s.Tenants[id], s.tenants[id] = record, &t
-		s.measure(id)
-	}
-	s.RulesVersion = s.Version
-	if c.Tenant == "" && s.Link != nil && s.Link.All {
-		link := *s.Link
-		link.UnseenUntil, s.Link = c.At, &link
-	}
-	s.uncover(c.Tenant)
-	s.dropIdleLink()
-	return nil
-}
-
-func (s *state) endGaps(terms map[string]uint64, at int64) {
-	for id, term := range terms {
-		s.editRegion(id, func(r *tenant.Region) {
-			if r.Term == term {
-				r.PromotedAt, r.Handover.To = 0, max(r.Handover.To, at)
-			}
-		})
-	}
-	s.dropIdleLink()
-}
-
-func (s *state) yield(peer uint64, all []Yield) {
-	for _, y := range all {
-		record, exists := s.Tenants[y.Tenant]
-		if !exists || record.Generation != y.Generation || y.Term <= record.Region.Term {
-			continue
-		}
-		yielded := tenant.Region{Standby: true, Term: y.Term, Peer: peer, Generation: y.Successor, Copied: y.Copied, LostAt: record.Region.LostAt}
-		yielded.Seed, yielded.Began, yielded.Handover = record.Region.Seed, y.Copied.AsOf, record.Region.Handover
-		yielded.Retired = record.Region.Retired
-		// A deletion that has not ended may have been made in some partitions.
-		own := record.followedRegion()
-		if yielded.Repeated = y.Repeated; y.Repeated != own.Deleted.End || own.LastEnded != record.Deletions.Last {
-			yielded.Repeated, yielded.Copied = tenant.DeletionMark{Count: -1}, tenant.Copied{}
-		}
-		s.editRegion(y.Tenant, func(r *tenant.Region) { *r = yielded })
-		s.setSuperseded(y.Tenant, nil)
-		s.measure(y.Tenant)
-	}
-	s.RulesVersion = s.Version
-}
-
 // refuseEditOfStandby returns an error for a change that would make a copy differ, or take the name of one.
 func (s *state) refuseEditOfStandby(c Change) error {
 	var id string
@@ -425,6 +361,11 @@ func (s *state) refuseEditOfStandby(c Change) error {
 		id = c.PutGroup.Tenant
 	case c.PutPager != nil:
 		id = c.PutPager.Tenant
+	case s.Versions.Current.WritesV11():
+	case c.DeleteGroups != nil:
+		id = c.DeleteGroups.Tenant
+	case c.DeletePager != "":
+		id = c.DeletePager
 	}
 	if id != "" && s.isStandby(id) {
 		return invalid("%v", tenant.StandbyError(id))

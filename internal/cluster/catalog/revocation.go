@@ -106,9 +106,9 @@ func (c *Catalog) allKeepers() (partitions []model.Partition, placements map[mod
 	return partitions, placements
 }
 
-// BindAnyRevocations is BindRevocations, but asks nobody in a cluster that has never revoked a token.
+// BindAnyRevocations is BindRevocations, but asks nobody in a cluster that has never revoked a token, or had a copy of one.
 func (c *Catalog) BindAnyRevocations(ctx context.Context) error {
-	if read(c, func(s *state) bool { return len(s.Revoked) == 0 }) {
+	if read(c, func(s *state) bool { return len(s.Revoked) == 0 && s.Epoch == 0 }) {
 		return nil
 	}
 	return c.BindRevocations(ctx)

@@ -56,7 +56,7 @@ func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
 	bytes += s.Tenants[id].Samplings.Bytes() + s.Tenants[id].TagKeys.Bytes() + s.Tenants[id].Region.Handover.Bytes()
-	bytes += s.Tenants[id].Region.Retired.Bytes()
+	bytes += s.Tenants[id].Region.Retired.Bytes() + s.Tenants[id].Region.Edits.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
 	}

@@ -4,12 +4,19 @@ package catalog
 type BeginDeletion struct {
 	ID     uint64 `json:"id"`
 	Tenant string `json:"tenant"`
+	// Repeats, from cluster version 12, is set if the deletion was made in another cluster, and is the run that repeats it.
+	Repeats *Run `json:"repeats,omitempty"`
+	// OfCopy goes with Repeats, and says that the tenant must be a standby. Otherwise it must not.
+	OfCopy bool `json:"of_copy,omitempty"`
 }
 
 func (s *state) beginDeletion(c BeginDeletion) error {
 	record, exists := s.Tenants[c.Tenant]
 	if !exists || record.Deletions.Last == c.ID {
 		return nil
+	}
+	if err := s.fenceDeletion(c, &record.Region); err != nil {
+		return err
 	}
 	d := &record.Deletions
 	d.Steps, d.Last = d.Steps+1, c.ID

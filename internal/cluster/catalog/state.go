@@ -66,6 +66,8 @@ type Snapshot struct {
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// Link leads to the cluster that this one follows, from cluster version 11. It holds a secret.
 	Link *Link `json:"link,omitempty"`
+	// Epoch, from cluster version 12, is the latest that any tenant or Run has been given.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }
@@ -171,6 +173,8 @@ type state struct {
 	Snapshot
 	// topologyVersion is the Version at, or after, the last change that the balancer must act on.
 	topologyVersion uint64
+	// sentAt is the attempt.At of the change that is being applied.
+	sentAt int64
 	// lastDeletion is the Version that last deleted a tenant.
 	lastDeletion uint64
 	// retentionsVersion is the Version at, or after, the last change of any retention.
@@ -291,7 +295,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 		Samplings: r.Samplings, Awaiting: r.Awaiting, Region: r.Region,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, TagKeys: r.TagKeys, Deletions: r.Deletions,
-		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough, Local: new(tenant.Local),
+		Losses: s.lossesOf(r), RecoveryEpoch: s.recoveryEpoch(), RestoredThrough: r.RestoredThrough, Local: new(tenant.Local),
 	}
 	return nil
 }

@@ -447,6 +447,8 @@ func ackOf(result partition.BatchResult) Ack {
 	switch {
 	case result.Deleted:
 		return *deleted()
+	case result.Superseded:
+		return Ack{Outcome: Outdated, Detail: tenant.ErrSuperseded.Error()}
 	case result.AfterCut:
 		return Ack{Outcome: unavailable, Detail: "it has begun a new block since the write was checked"}
 	case result.Stale:

@@ -10,6 +10,8 @@ import (
 const (
 	stamped           = 4
 	stampedWithSource = 8
+	// inEpoch, from cluster version 12, precedes an epoch and then one of the above.
+	inEpoch = 16
 )
 
 // A Stamp says what the sender of a batch took its tenant to be.
@@ -21,10 +23,15 @@ type Stamp struct {
 	ReplicaLabel uint32
 	// Source is the model.SourceID of a live request from cluster version 9 on, and otherwise 0.
 	Source uint32
+	// Epoch is tenant.Tenant.Epoch, which is 0 before cluster version 12.
+	Epoch uint64
 }
 
 // Append appends the stamp to dst. The batch must come next.
 func (s Stamp) Append(dst []byte) []byte {
+	if s.Epoch != 0 {
+		dst = binary.AppendUvarint(append(dst, inEpoch), s.Epoch)
+	}
 	if s.Source == 0 {
 		dst = append(dst, stamped)
 	} else {
@@ -36,12 +43,15 @@ func (s Stamp) Append(dst []byte) []byte {
 
 // cutStamp returns a batch's stamp, if it has one, and the rest. A malformed stamp is left in place, where it is an unknown version.
 func cutStamp(data []byte) (s Stamp, rest []byte, found bool) {
-	if len(data) == 0 || (data[0] != stamped && data[0] != stampedWithSource) {
-		return Stamp{}, data, false
+	r := codec.NewReader(data)
+	kind := r.Byte()
+	if kind == inEpoch {
+		s.Epoch, kind = r.Uvarint(), r.Byte()
 	}
-	r := codec.NewReader(data[1:])
-	if data[0] == stampedWithSource {
+	if kind == stampedWithSource {
 		s.Source = r.Uint32()
+	} else if kind != stamped {
+		return Stamp{}, data, false
 	}
 	s.Generation, s.Revision, s.ReplicaLabel = r.Uvarint(), r.Uvarint(), uint32(r.Uvarint())
 	if r.Err() != nil {

@@ -285,6 +285,113 @@ func (x *DeleteTenantEntry) GetFencedShardSize() uint32 {
 	return 0
 }
 
+// A LeastEpoch shuts out the writes of a tenant that are stamped with an earlier epoch.
+type LeastEpoch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Only in an entry, which does nothing if the partition has deleted this generation of the name.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeastEpoch) Reset() {
+	*x = LeastEpoch{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeastEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeastEpoch) ProtoMessage() {}
+
+func (x *LeastEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeastEpoch.ProtoReflect.Descriptor instead.
+func (*LeastEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeastEpoch) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *LeastEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LeastEpoch) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// A LeastEpochsEntry, from cluster version 12, raises the least epochs of some tenants.
+type LeastEpochsEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []*LeastEpoch          `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeastEpochsEntry) Reset() {
+	*x = LeastEpochsEntry{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeastEpochsEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeastEpochsEntry) ProtoMessage() {}
+
+func (x *LeastEpochsEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeastEpochsEntry.ProtoReflect.Descriptor instead.
+func (*LeastEpochsEntry) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LeastEpochsEntry) GetTenants() []*LeastEpoch {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 // A SaveEntry records that the partition's dashboards and silences are about to be saved in the bucket.
 type SaveEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +405,7 @@ type SaveEntry struct {
 
 func (x *SaveEntry) Reset() {
 	*x = SaveEntry{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +417,7 @@ func (x *SaveEntry) String() string {
 func (*SaveEntry) ProtoMessage() {}
 
 func (x *SaveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +430,7 @@ func (x *SaveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveEntry.ProtoReflect.Descriptor instead.
 func (*SaveEntry) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveEntry) GetMark() uint64 {
@@ -359,7 +466,7 @@ type RecoveryEntry struct {
 
 func (x *RecoveryEntry) Reset() {
 	*x = RecoveryEntry{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +478,7 @@ func (x *RecoveryEntry) String() string {
 func (*RecoveryEntry) ProtoMessage() {}
 
 func (x *RecoveryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +491,7 @@ func (x *RecoveryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryEntry.ProtoReflect.Descriptor instead.
 func (*RecoveryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryEntry) GetAt() int64 {
@@ -435,7 +542,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +554,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +567,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fence) GetTenant() string {
@@ -495,7 +602,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +614,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +627,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Leap) GetFrom() int64 {
@@ -563,6 +670,8 @@ type Snapshot struct {
 	Deleters [][]byte `protobuf:"bytes,25,rep,name=deleters,proto3" json:"deleters,omitempty"`
 	// From cluster version 11, the latest epochs: for each, its random number and then the index of its entry.
 	Epochs []uint64 `protobuf:"varint,26,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// From cluster version 12, sorted by tenant.
+	LeastEpochs []*LeastEpoch `protobuf:"bytes,27,rep,name=least_epochs,json=leastEpochs,proto3" json:"least_epochs,omitempty"`
 	// Empty before cluster version 9.
 	History       []byte `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -571,7 +680,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +692,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +705,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -704,6 +813,13 @@ func (x *Snapshot) GetEpochs() []uint64 {
 	return nil
 }
 
+func (x *Snapshot) GetLeastEpochs() []*LeastEpoch {
+	if x != nil {
+		return x.LeastEpochs
+	}
+	return nil
+}
+
 func (x *Snapshot) GetHistory() []byte {
 	if x != nil {
 		return x.History
@@ -735,7 +851,16 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x11DeleteTenantEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12*\n" +
-	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\";\n" +
+	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\"Z\n" +
+	"\n" +
+	"LeastEpoch\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\"L\n" +
+	"\x10LeastEpochsEntry\x128\n" +
+	"\atenants\x18\x01 \x03(\v2\x1e.tidemark.partition.LeastEpochR\atenants\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\"\x93\x01\n" +
@@ -753,7 +878,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x9f\x04\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\x04\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -773,7 +898,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leaps\x12!\n" +
 	"\frecovered_at\x18\x16 \x01(\x03R\vrecoveredAt\x12\x1a\n" +
 	"\bdeleters\x18\x19 \x03(\fR\bdeleters\x12\x16\n" +
-	"\x06epochs\x18\x1a \x03(\x04R\x06epochs\x12\x18\n" +
+	"\x06epochs\x18\x1a \x03(\x04R\x06epochs\x12A\n" +
+	"\fleast_epochs\x18\x1b \x03(\v2\x1e.tidemark.partition.LeastEpochR\vleastEpochs\x12\x18\n" +
 	"\ahistory\x18F \x01(\fR\ahistoryB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
@@ -788,27 +914,31 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
 	(*CutEntry)(nil),          // 2: tidemark.partition.CutEntry
 	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
-	(*SaveEntry)(nil),         // 4: tidemark.partition.SaveEntry
-	(*RecoveryEntry)(nil),     // 5: tidemark.partition.RecoveryEntry
-	(*Fence)(nil),             // 6: tidemark.partition.Fence
-	(*Leap)(nil),              // 7: tidemark.partition.Leap
-	(*Snapshot)(nil),          // 8: tidemark.partition.Snapshot
+	(*LeastEpoch)(nil),        // 4: tidemark.partition.LeastEpoch
+	(*LeastEpochsEntry)(nil),  // 5: tidemark.partition.LeastEpochsEntry
+	(*SaveEntry)(nil),         // 6: tidemark.partition.SaveEntry
+	(*RecoveryEntry)(nil),     // 7: tidemark.partition.RecoveryEntry
+	(*Fence)(nil),             // 8: tidemark.partition.Fence
+	(*Leap)(nil),              // 9: tidemark.partition.Leap
+	(*Snapshot)(nil),          // 10: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	6, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
-	3, // 1: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
-	7, // 2: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: tidemark.partition.LeastEpochsEntry.tenants:type_name -> tidemark.partition.LeastEpoch
+	8, // 1: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	3, // 2: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
+	9, // 3: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
+	4, // 4: tidemark.partition.Snapshot.least_epochs:type_name -> tidemark.partition.LeastEpoch
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_partitionpb_partition_proto_init() }
@@ -822,7 +952,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
