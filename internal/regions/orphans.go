@@ -24,11 +24,9 @@ import (
 
 // endOrphans takes the orphans of some promoted tenants, given their partitions in the old cluster, and returns the tenants for which
 // it could. Doing so again repeats resolutions.
-func (p *peer) endOrphans(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition) (ended []*tenant.Tenant, _ error) {
-	states, err := p.readStates(ctx, promoted)
-	if err != nil {
-		return nil, err
-	}
+func (p *peer) endOrphans(
+	ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition, states oldStates,
+) (ended []*tenant.Tenant, _ error) {
 	pages, err := rulestate.Orphans(states.exports, p.cfg.Clock.Now().UnixMilli())
 	if err != nil {
 		return nil, err
@@ -68,14 +66,16 @@ func (p *peer) endOrphans(ctx context.Context, promoted []*tenant.Tenant, partit
 
 // oldStates are those of some tenants' rules and pagers, and why some partitions have not given theirs.
 type oldStates struct {
-	exports [][]byte
-	homes   map[string]home
-	failed  map[model.Partition]error
+	exports     [][]byte
+	homes       map[string]home
+	failed      map[model.Partition]error
+	recoveredAt map[model.Partition]int64
 }
 
-func (p *peer) readStates(ctx context.Context, of []*tenant.Tenant) (oldStates, error) {
+func (p *peer) readStates(ctx context.Context, of []*tenant.Tenant, withDashboards []string) (oldStates, error) {
 	states, request := oldStates{homes: map[string]home{}, failed: map[model.Partition]error{}}, roundRequest{Cluster: p.id}
-	request.Standby, request.States = uint64(p.cfg.Catalog.Cluster().ID), true
+	request.Standby, request.States, request.Dashboards = uint64(p.cfg.Catalog.Cluster().ID), true, withDashboards
+	states.recoveredAt = map[model.Partition]int64{}
 	request.Tenants = slices.Sorted(slices.Values(codec.Convert(of, func(t *tenant.Tenant) string { return t.ID })))
 	messages, err := p.ask(ctx, RoundPath, answerPatience, request, new(roundAnswer))
 	for i := 0; i < len(messages) && err == nil; i++ {
@@ -85,7 +85,7 @@ func (p *peer) readStates(ctx context.Context, of []*tenant.Tenant) (oldStates, 
 			if a.Error != "" {
 				states.failed[a.Partition] = fmt.Errorf("the pages in partition %d of the other cluster: %s", a.Partition, a.Error)
 			}
-			states.exports = append(states.exports, a.Rules)
+			states.exports, states.recoveredAt[a.Partition] = append(states.exports, a.Rules), a.RecoveredAt
 			maps.Copy(states.homes, a.Homes)
 		}
 	}

@@ -8,7 +8,9 @@
 //     asked to delete.
 //   - Everything may be copied twice, so any step may fail or be repeated.
 //   - The first cluster never waits for a standby. Where nobody asks, it keeps nothing.
-//   - Nothing is taken from a cluster but the one that was named, and nothing is deleted for its mere absence there.
+//   - Nothing is taken from a cluster but the one that was named, and a copy loses something only because a person has deleted it there.
+//   - A node that has lost its turn changes nothing, since the logs refuse it. See catalog.Run.
+//   - Points are read and stored a slice at a time, within the node's budget, and one tenant's trouble holds up no other.
 //
 // docs/formats/regions.md describes the messages, and journal/regions.md the reasons.
 package regions
@@ -21,8 +23,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
@@ -49,10 +53,12 @@ type Config struct {
 	CatchUp func(context.Context, model.Partition) error
 	// TapBytes bounds the points that this node keeps for standbys.
 	TapBytes int64
+	Memory   *budget.Budget
+	Losses   *losses.Service
 
-	// Write is intake.Writer.Copy, and Delete is deletion.Service.DeleteSeries.
+	// Write is intake.Writer.Copy, and Delete is deletion.Service.RepeatDeletion.
 	Write      func(context.Context, *tenant.Tenant, []model.Series) error
-	Delete     func(context.Context, shard.Deletion) error
+	Delete     func(_ context.Context, _ shard.Deletion, by *catalog.Run, ofCopy bool) error
 	Dashboards *dashboard.Service
 	Records    *Records
 
@@ -75,6 +81,13 @@ type scope struct {
 	Share   int      `json:"share"`
 	All     bool     `json:"all,omitempty"`
 	Tenants []string `json:"tenants,omitempty"`
+	// WithoutPoints, in order, are those whose points the standby does not take from the taps just now.
+	WithoutPoints []string `json:"without_points,omitempty"`
+}
+
+func (s *scope) takesPoints(id string) bool {
+	_, isLeftOut := slices.BinarySearch(s.WithoutPoints, id)
+	return !isLeftOut && s.has(id)
 }
 
 func (s *scope) has(id string) bool {
@@ -101,11 +114,14 @@ type roundRequest struct {
 	// Known has what the standby has of each tenant, and Common the sum of its catalog.Common.
 	Known  map[string]known `json:"known,omitempty"`
 	Common uint64           `json:"common,omitempty"`
+	// Revoked is the sum of the revoked tokens that it has heard of.
+	Revoked uint64 `json:"revoked,omitempty"`
 }
 
 type known struct {
 	Sum        uint64 `json:"sum,omitempty"`
 	Generation uint64 `json:"generation,omitempty"`
+	Born       int64  `json:"born,omitempty"`
 	// Confirmed is as in catalog.RegionChange.
 	Confirmed tenant.DeletionMark `json:"confirmed,omitzero"`
 }
@@ -116,6 +132,8 @@ type tapRequest struct {
 	Cursors map[model.Partition]cursor `json:"cursors,omitempty"`
 	// Fresh asks for all that was committed before the request.
 	Fresh bool `json:"fresh,omitempty"`
+	// Bytes, unless it is 0, is about how much of points the standby has room for: from all nodes, or once passed on, from one.
+	Bytes int `json:"bytes,omitempty"`
 	// States asks for those of rules and pagers, and Dashboards for the dashboards of some tenants.
 	States     bool     `json:"states,omitempty"`
 	Dashboards []string `json:"dashboards,omitempty"`
@@ -133,6 +151,9 @@ type roundAnswer struct {
 
 	Common    *catalog.Common `json:"common,omitempty"`
 	CommonSum uint64          `json:"common_sum,omitempty"`
+	// Revoked has all revoked tokens if their sum differs from the request's. It is newer than the documents.
+	Revoked    []string `json:"revoked,omitempty"`
+	RevokedSum uint64   `json:"revoked_sum,omitempty"`
 }
 
 type document struct {
@@ -140,6 +161,8 @@ type document struct {
 	Sum uint64 `json:"sum"`
 	// Partitions are those that may have its points.
 	Partitions []model.Partition `json:"partitions"`
+	// Mended is as in tenant.Region.
+	Mended int64 `json:"mended,omitempty"`
 }
 
 type tapAnswer struct {
@@ -180,6 +203,10 @@ type copyRequest struct {
 	// Wanted begins a reading. Otherwise the cursor's Tap is the reading's ID, and Next counts its pages.
 	Wanted []wanted `json:"wanted,omitempty"`
 	Cursor cursor   `json:"cursor"`
+	// Bytes goes with Wanted. Unless it is 0, it is about how large a page the standby has room for.
+	Bytes int `json:"bytes,omitempty"`
+	// Abandons ends the reading.
+	Abandons bool `json:"abandons,omitempty"`
 }
 
 // wanted selects at least a tenant's points that were written since a time, or all that an encoded shard.Deletion names.
@@ -202,11 +229,22 @@ type yieldRequest struct {
 	Cluster uint64          `json:"cluster"`
 	From    uint64          `json:"from"`
 	Tenants []catalog.Yield `json:"tenants"`
+	// All says that it followed all tenants, and so shares the administrators and the people too.
+	All     bool                `json:"all,omitempty"`
+	Revoked catalog.Revocations `json:"revoked,omitzero"`
 }
 
-// A yieldAnswer has the partitions of each tenant that has yielded. The others have been deleted, or promoted again.
+// A yieldAnswer has the partitions of each tenant that has yielded. The others have been deleted or promoted again, or have a
+// partition that still takes their writes.
 type yieldAnswer struct {
 	Partitions map[string][]model.Partition `json:"partitions"`
 	// Recorded is as in catalog.RegionChange, for the rules that the promoted tenants may not have copied.
 	Recorded map[string]map[string]time.Duration `json:"recorded,omitempty"`
+	// Fenced says that those partitions take no more of their writes. That needs cluster version 12.
+	Fenced bool `json:"fenced,omitempty"`
+
+	Bequests map[string]catalog.Bequest `json:"bequests,omitempty"`
+	// Tokens are those that the copies may lack.
+	Tokens  []catalog.Token     `json:"tokens,omitempty"`
+	Revoked catalog.Revocations `json:"revoked,omitzero"`
 }

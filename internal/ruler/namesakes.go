@@ -111,18 +111,23 @@ func (s *Scheduler) askForNamesakes(ctx context.Context, question namesakesReque
 // the same name, in any revision that the catalog still has.
 func (s *Scheduler) placesOfNamesakes(tenant string, pages []*rulestate.Page) map[model.Partition][]model.Labels {
 	sources := s.cfg.Catalog.RuleRevisions(tenant)
-	byRule := map[rulestate.RuleID][]model.Partition{}
+	// A rule does not tell the name, since the pages that another cluster has left behind all have the same.
+	type alert struct {
+		group uint64
+		name  string
+	}
+	byAlert := map[alert][]model.Partition{}
 	places := map[model.Partition][]model.Labels{}
 	for _, page := range pages {
-		owners, known := byRule[page.Rule]
+		name := page.Labels.Get("alertname")
+		owners, known := byAlert[alert{page.Rule.Group, string(name)}]
 		if !known {
-			name := page.Labels.Get("alertname")
 			for _, other := range sources {
 				if other.Created != page.Rule.Group && !slices.Contains(owners, other.Owner) && s.hasAlert(other, name) {
 					owners = append(owners, other.Owner)
 				}
 			}
-			byRule[page.Rule] = owners
+			byAlert[alert{page.Rule.Group, string(name)}] = owners
 		}
 		addPlaces(places, owners, page)
 	}

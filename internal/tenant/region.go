@@ -76,6 +76,20 @@ type Kept struct {
 	Items []Item `json:"items,omitempty"`
 }
 
+// KeptFor returns how long the tenant's points stay on the disks. A standby keeps them longer than its retention by more than it lags,
+// so that it hears of a longer retention in time.
+func (t *Tenant) KeptFor() time.Duration {
+	if retention := t.Settings.Retention(); t.Region.Standby && retention > 0 {
+		return retention + time.Minute
+	}
+	return t.Settings.Retention()
+}
+
+// HasOpenLoss reports whether a loss of this cluster's, whose time may be 0 for none, has been neither accepted nor mended.
+func (t *Tenant) HasOpenLoss(at int64) bool {
+	return at != 0 && !t.IsMended(at) && !t.Settings.AcceptsLoss(at)
+}
+
 // IsMended reports whether a loss of this cluster's is made up for by copying the tenant again.
 func (t *Tenant) IsMended(lostAt int64) bool { return lostAt <= t.Region.Mended }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -65,6 +66,11 @@ func (s *state) bequest(y Yield) (b Bequest) {
 		b.Pager = s.Pagers[t.ID]
 	}
 	return b
+}
+
+// HasBequest reports whether a tenant that has yielded has edits that the other cluster may have yet to inherit.
+func HasBequest(t *tenant.Tenant) bool {
+	return slices.ContainsFunc(t.Region.Edits, func(e tenant.Edit) bool { return e.At > t.Region.Began-editMargin.Milliseconds() })
 }
 
 // uncopiedFrom returns the time after which a copy may lack edits. It does no harm to inherit one that was copied, unless this catalog
@@ -163,6 +169,9 @@ func (c Change) namedItems() (id string, items []tenant.Item) {
 		return c.DeleteGroups.Tenant, []tenant.Item{tenant.GroupItem(c.DeleteGroups.Namespace, c.DeleteGroups.Name)}
 	case c.DeleteGroups != nil:
 		return c.DeleteGroups.Tenant, nil
+	case c.Grant != nil || c.GrantOwn != nil:
+		token := cmp.Or(c.Grant, c.GrantOwn)
+		return token.Tenant, []tenant.Item{tenant.TokenItem(token.ID)}
 	case c.PutPager != nil:
 		return c.PutPager.Tenant, []tenant.Item{tenant.PagerItem}
 	}

@@ -75,8 +75,7 @@ func (s *state) recoveryEpoch() uint64 {
 	return uint64(max(0, s.RecoveredAt))
 }
 
-// fenceDeletion gives a tenant a new epoch if a copy of the points that are to be deleted may be on its way.
-func (s *state) fenceDeletion(c BeginDeletion, r *tenant.Region) error {
+func (s *state) checkDeleter(c BeginDeletion, r tenant.Region) error {
 	switch {
 	case s.Versions.Current.WritesV11():
 	case c.Repeats == nil && r.Standby:
@@ -85,10 +84,15 @@ func (s *state) fenceDeletion(c BeginDeletion, r *tenant.Region) error {
 		return invalid("%v", ErrOtherRun)
 	case c.Repeats != nil && r.Standby != c.OfCopy:
 		return invalid("tenant %s has been promoted or has yielded meanwhile", c.Tenant)
-	case c.Repeats != nil:
-		r.Epoch = s.nextEpoch()
-	case r.MayBeFilled:
-		r.Epoch, r.MayBeFilled = s.nextEpoch(), false
 	}
 	return nil
+}
+
+// fenceDeletion gives a tenant a new epoch if a copy of the points that are to be deleted may be on its way.
+func (s *state) fenceDeletion(c BeginDeletion, r *tenant.Region) error {
+	err := s.checkDeleter(c, *r)
+	if err == nil && (c.Repeats != nil || r.MayBeFilled) {
+		r.Epoch, r.MayBeFilled = s.nextEpoch(), r.MayBeFilled && c.Repeats != nil
+	}
+	return err
 }

@@ -187,7 +187,9 @@ func (s *state) mirrorProfile(m Mirror) error {
 		*r = tenant.Region{Standby: true, Peer: s.Link.Cluster, Generation: p.Record.Generation, Repeated: m.Repeated, Seed: p.Seed, Began: m.At, Epoch: r.Epoch}
 	}
 	r.Term, r.LostAt, r.PeerGapAt, r.Handover, r.Sum = p.Term, max(r.LostAt, p.LostAt), p.GapAt, p.Handover, m.Sum
-	r.Born, r.Kept = cmp.Or(p.Born, r.Born), kept
+	if r.Born, r.Kept, r.Edits = cmp.Or(p.Born, r.Born), kept, nil; p.GapAt == 0 {
+		r.Deleted = tenant.DeletionLog{} // The Bequest has been taken.
+	}
 	_ = s.setTenant(id, record) // The settings have just been checked.
 	s.retentionsVersion = s.Version
 	s.mirrorTokens(id, p.Tokens, revokedWithPredecessor)

@@ -1,5 +1,7 @@
 package catalog
 
+import "context"
+
 // A BeginDeletion precedes a deletion of series, from cluster version 10.
 type BeginDeletion struct {
 	ID     uint64 `json:"id"`
@@ -8,6 +10,23 @@ type BeginDeletion struct {
 	Repeats *Run `json:"repeats,omitempty"`
 	// OfCopy goes with Repeats, and says that the tenant must be a standby. Otherwise it must not.
 	OfCopy bool `json:"of_copy,omitempty"`
+}
+
+// BeginDeletion makes that change, and returns the tenant.Tenant.Epoch in which the partitions may take the deletion.
+func (c *Catalog) BeginDeletion(ctx context.Context, begin BeginDeletion) (epoch uint64, err error) {
+	if err := c.Apply(ctx, Change{BeginDeletion: &begin}); err != nil {
+		return 0, err
+	}
+	// This copy may have gone on since, and must not lend the deletion a later epoch unless it would still begin in that.
+	err = read(c, func(s *state) error {
+		t := s.tenants[begin.Tenant]
+		if t == nil {
+			return nil
+		}
+		epoch = t.Epoch()
+		return s.checkDeleter(begin, t.Region)
+	})
+	return epoch, err
 }
 
 func (s *state) beginDeletion(c BeginDeletion) error {

@@ -1,0 +1,114 @@
+package regions
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// This file has how a promoted tenant gets what the old cluster had acknowledged, and had not been copied, apart from points and pages.
+// See catalog.Bequest.
+
+// inheritTokens needs cluster version 12 for those that were made.
+func (o *takeover) inheritTokens(ctx context.Context) error {
+	isShared := func(id string) bool { return id == "" || o.hasYielded(id) }
+	var grants []catalog.Change
+	for _, token := range o.answer.Tokens {
+		if _, isLive := o.cfg.Catalog.Token(token.ID); o.run != nil && !isLive && isShared(token.Tenant) {
+			grants = append(grants, catalog.Change{Inherited: true, Grant: &token})
+		}
+	}
+	if err := o.cfg.applyAll(ctx, grants); err != nil {
+		return err
+	}
+	return o.cfg.applyAll(ctx, o.cfg.Catalog.LackedRevocations(o.answer.Revoked, isShared))
+}
+
+// inheritEdits passes over a tenant whose loss has been accepted, which has given up what the old cluster has.
+func (o *takeover) inheritEdits(ctx context.Context, yielded []*tenant.Tenant) {
+	for _, t := range yielded {
+		if !t.HasGap() || o.run == nil {
+			continue
+		}
+		if err := errors.Join(o.inheritItems(ctx, t), o.inheritDashboards(ctx, t)); err != nil {
+			o.failed[t.ID] = fmt.Errorf("the edits of tenant %s: %w", t.ID, err)
+		}
+	}
+}
+
+func (o *takeover) inheritItems(ctx context.Context, t *tenant.Tenant) error {
+	changes := o.answer.Bequests[t.ID].Changes(t.ID, o.cfg.Clock.Now().UnixMilli())
+	for _, c := range changes {
+		var err error
+		if g := c.PutGroup; g != nil {
+			err = o.cfg.Records.BeforeEdit(ctx, t.ID, g.Namespace, g.Name, g)
+		} else if g := c.DeleteGroups; g != nil {
+			err = o.cfg.Records.BeforeEdit(ctx, t.ID, g.Namespace, g.Name, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return o.cfg.applyAll(tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation}), changes)
+}
+
+// inheritDashboards takes those that were saved between the copy and the promotion, unless they have been saved here since.
+func (o *takeover) inheritDashboards(ctx context.Context, t *tenant.Tenant) error {
+	// They are copied in every third round, and a round after they are found to differ.
+	const uncopiedFor = 10 * time.Second
+	sum := o.states.homes[t.ID].DashboardSum
+	if sum == 0 {
+		return nil
+	}
+	here, err := o.readDashboards(ctx, t.ID)
+	if err != nil || sumOfDashboards(here) == sum {
+		return err
+	}
+	states, err := o.readStates(ctx, []*tenant.Tenant{t}, []string{t.ID})
+	if err != nil {
+		return err
+	} else if _, hasAnswered := states.homes[t.ID]; !hasAnswered {
+		return errors.New("the old cluster has not given its dashboards")
+	}
+	for _, d := range states.homes[t.ID].Dashboards {
+		own := findDashboard(here, d.Id)
+		if max(t.Region.Copied.AsOf-uncopiedFor.Milliseconds(), own.GetSavedAt()) < d.SavedAt && d.SavedAt < t.Region.PromotedAt {
+			err = errors.Join(err, o.cfg.Dashboards.Save(ctx, t.ID, d, new(own.GetEtag()), true))
+		}
+	}
+	return err
+}
+
+// inheritDeletions spares the points that are dated after a deletion, or after the promotion. Those may have been sent only here.
+func (o *takeover) inheritDeletions(ctx context.Context, t *tenant.Tenant) error {
+	log := o.answer.Bequests[t.ID].Deleted
+	if log == nil || o.run == nil {
+		return nil
+	} else if needsFreshStart(t, *log) {
+		return errors.New("the old cluster has made more deletions than it could list; repeat them here after you have set loss_accepted_until")
+	}
+	return o.repeat(ctx, t, *log, o.answer.Partitions[t.ID], func(d tenant.KeptDeletion) int64 {
+		return min(cmp.Or(d.At, t.Region.Copied.AsOf), t.Region.PromotedAt)
+	})
+}
+
+// inheritLoss notes the old cluster's latest, if the tenant is not marked for that. Before cluster version 12 the gap stays instead.
+func (o *takeover) inheritLoss(t *tenant.Tenant, lostAt map[string]int64) error {
+	at := o.answer.Bequests[t.ID].LostAt
+	for _, from := range o.answer.Partitions[t.ID] {
+		at = max(at, o.states.recoveredAt[from])
+	}
+	// What was lost before the copy's time has been weighed with the copy.
+	if at <= max(t.Region.LostAt, t.Region.Copied.AsOf) {
+		return nil
+	} else if o.run == nil {
+		return errors.New("the old cluster has been recovered, and may have lost points of the gap; set loss_accepted_until here")
+	}
+	lostAt[t.ID] = at
+	return nil
+}
