@@ -1,6 +1,7 @@
 package regions
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -126,4 +128,55 @@ func (r *Records) editedSince(t *tenant.Tenant, at int64) map[string]time.Durati
 		}
 	}
 	return reaches
+}
+
+// A recorder is a rule group of a promoted tenant, which evaluates the windows after a time itself.
+type recorder struct {
+	group *rules.Group
+	id    uint64
+	after int64
+}
+
+func (r recorder) evaluates(t int64) bool { return t > r.after && r.group.WindowFrom(r.id, t) == t }
+
+// recordersOf returns those of a tenant by the metrics that they write.
+func (r *Records) recordersOf(t *tenant.Tenant) map[string][]recorder {
+	all, region := map[string][]recorder{}, t.Region
+	for _, source := range r.catalog.RuleGroups(t.ID) {
+		own := recorder{group: parsed(source), id: source.Created}
+		own.group.Anchor, own.after = source.Anchor, cmp.Or(region.Copied.Through, region.PromotedAt-longestReplay.Milliseconds())
+		if source.CreatedAt > region.PromotedAt {
+			own.after = region.PromotedAt
+		}
+		for _, rule := range own.group.Rules {
+			for _, metric := range rule.Writes() {
+				all[metric] = append(all[metric], own)
+			}
+		}
+	}
+	return all
+}
+
+// withoutOwnWindows returns a target's keeps. It leaves out what the old cluster's rules wrote after the copy had ended, when they took
+// the senders that had moved for dead. A point counts as theirs only if it has the name and the very time of a record, since a sender
+// may use the same name.
+func (r *Records) withoutOwnWindows() func(*tenant.Tenant, []model.Series) []model.Series {
+	var known sync.Map
+	return func(t *tenant.Tenant, all []model.Series) []model.Series {
+		if t.Region.Standby {
+			return all
+		}
+		found, ok := known.Load(t.ID)
+		if !ok {
+			found, _ = known.LoadOrStore(t.ID, r.recordersOf(t))
+		}
+		for i := range all {
+			s := &all[i]
+			for _, by := range found.(map[string][]recorder)[string(s.Labels.Get(model.MetricName))] {
+				s.Points = slices.DeleteFunc(s.Points, func(p model.Point) bool { return by.evaluates(p.T) })
+				s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return by.evaluates(h.T) })
+			}
+		}
+		return slices.DeleteFunc(all, func(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 })
+	}
 }

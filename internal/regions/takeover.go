@@ -182,9 +182,9 @@ func (o *takeover) fill(ctx context.Context) error {
 	return o.change(ctx, ending)
 }
 
-// targetOf returns one for the stored points of some tenants.
+// targetOf returns one for the stored points of some tenants, which may have been promoted.
 func (p *peer) targetOf(tenants ...*tenant.Tenant) *target {
-	to := &target{peer: p, tenants: map[string]*tenant.Tenant{}}
+	to := &target{peer: p, tenants: map[string]*tenant.Tenant{}, keeps: p.cfg.Records.withoutOwnWindows()}
 	for _, t := range tenants {
 		to.tenants[t.ID] = t
 	}

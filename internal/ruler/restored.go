@@ -2,8 +2,10 @@ package ruler
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -44,8 +46,26 @@ func (s *Scheduler) isStandby(id string) bool {
 
 // restoredGap is for rules.Holes. It is zero if the senders were given up, since their absence is then to page.
 func (s *step) restoredGap() watermark.Span {
-	if until, areBack := s.tenant.AwaitedUntil(); areBack {
+	if until, areBack := s.tenant.AwaitedUntil(); areBack && !s.tenant.Awaiting.Promoted {
 		return watermark.Span{From: s.tenant.Awaiting.MissingFrom, To: until}
 	}
 	return watermark.Span{}
+}
+
+// takeover is restoredGap for a tenant that was promoted.
+func (s *step) takeover() rules.Takeover {
+	// lookAgain is how soon a page that is held for a series which has not come over is judged again.
+	const lookAgain = 10 * time.Second
+	t, a := s.tenant, s.tenant.Awaiting
+	until, areBack := t.AwaitedUntil()
+	if !areBack || !a.Promoted {
+		return rules.Takeover{}
+	}
+	o := rules.Takeover{Span: watermark.Span{From: max(a.MissingFrom, 1), To: until}, PromotedAt: a.Since, AwaitedUntil: until}
+	// Until the old cluster has yielded, it may be where their senders still write.
+	if t.HasGap() && a.Released == 0 {
+		o.AwaitedUntil = max(until, min(a.Since+t.Settings.Patience().Milliseconds(), s.Now()+lookAgain.Milliseconds()))
+	}
+	o.CannotAsk = s.cfg.ClusterVersion != nil && s.cfg.ClusterVersion().WritesV11()
+	return o
 }

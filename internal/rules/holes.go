@@ -44,9 +44,8 @@ type Holes struct {
 	Dependences *Dependences
 	// Restored, unless it is zero, runs from a restored tenant's backup until its senders had all had a try. Not all keep
 	// what they could not send, so no alert starts in it that lacking points could start. Afterwards it is a hole.
-	Restored watermark.Span
-	// Promoted says that the alerts came with the tenant. Those from before the span then last through it.
-	Promoted   bool
+	Restored   watermark.Span
+	Takeover   Takeover
 	Unrecorded []Unrecorded
 }
 
@@ -103,6 +102,9 @@ type holeJudge struct {
 	// shortfalls has the alerts that are in breach in one window only with their gaps filled.
 	shortfalls   map[string]bool
 	shortfallsAt int64
+	// takeover is the result of ofTakeover, in which isOfTakeover is set.
+	takeover     *holeJudge
+	isOfTakeover bool
 }
 
 // A gapQuery asks for an expression's result, and for the gaps that an outage, if given, has left in the series that it reads.
@@ -115,6 +117,8 @@ type gapQuery struct {
 type gapAnswer struct {
 	result promql.Matrix
 	gaps   []query.LaggingSeries
+	// isKnown is false if the query is beyond a limit.
+	isKnown bool
 }
 
 // judge adds to a window's breaches the alerts that a hole would end, and sets the Hole of all. It asks the store only
@@ -126,7 +130,10 @@ func (j *holeJudge) judge(
 		return breaches, nil
 	}
 	if window <= j.Restored.To && len(j.Dependences.of(j.rule, present)) > 0 {
-		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() && !j.isInherited(before[key]) })
+		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
+	}
+	if err := j.dropStartsInTakeover(ctx, window, breaches, before); err != nil {
+		return nil, err
 	}
 	if _, isWithin := j.readsUnrecordedUntil(window); isWithin {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !before[key].Firing() && !j.early[key].Firing() })
@@ -161,12 +168,9 @@ func (j *holeJudge) judge(
 		if endedEarly := t.Window == window && !t.Firing(); endedEarly || a.KeptSince != 0 {
 			continue
 		}
-		isKept := j.isInherited(a) && j.Restored.From < window && window <= j.Restored.To
-		if !isKept && len(j.Outages) > 0 {
-			var err error
-			if isKept, err = j.mayEndForGap(ctx, window, a); err != nil {
-				return nil, err
-			}
+		isKept, err := j.mayEndForHole(ctx, window, a)
+		if err != nil {
+			return nil, err
 		}
 		if !isKept {
 			continue
@@ -182,9 +186,14 @@ func (j *holeJudge) judge(
 	return breaches, nil
 }
 
-// isInherited reports whether an alert began in the cluster from which its tenant has taken over.
-func (h Holes) isInherited(a rulestate.Alert) bool {
-	return h.Promoted && a.ActiveAt != 0 && (a.ActiveAt <= h.Restored.From || a.Firing())
+func (j *holeJudge) mayEndForHole(ctx context.Context, window int64, a rulestate.Alert) (may bool, err error) {
+	if taken := j.ofTakeover(window); taken != nil {
+		may, err = taken.mayEndForGap(ctx, window, a)
+	}
+	if may || err != nil || len(j.Outages) == 0 {
+		return may, err
+	}
+	return j.mayEndForGap(ctx, window, a)
 }
 
 // holeThatStarts returns the hole that may be why an alert is in breach, or none.
@@ -198,7 +207,11 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 		}
 	}
 	unrecorded, _ := j.readsUnrecordedUntil(window)
-	if until := max(j.readsRestoredUntil(window), unrecorded); until > h.Until {
+	uncopied, err := j.readsUncopiedUntil(ctx, window, alert)
+	if err != nil {
+		return h, err
+	}
+	if until := max(j.readsRestoredUntil(window), unrecorded, uncopied); until > h.Until {
 		h = rulestate.Hole{Until: until, Cause: rulestate.Lost}
 	}
 	if h.Until == 0 && len(j.Outages) > 0 {
@@ -291,10 +304,18 @@ func (j *holeJudge) gapsOf(
 	ctx context.Context, d dependence, outage watermark.Span, alert model.Labels,
 ) (gaps []watermark.Span, _ error) {
 	answer, err := j.ask(ctx, gapQuery{"count(" + d.selector + ")", j.at, outage})
+	if j.isOfTakeover && !answer.isKnown {
+		return []watermark.Span{j.Takeover.Span}, err
+	}
 	for _, s := range answer.gaps {
 		if d.kept.agree(s.Labels, alert) {
 			gaps = append(gaps, s.Dropped...)
 		}
+	}
+	if j.isOfTakeover {
+		// One that began after the wait is the sender's own.
+		gaps = slices.DeleteFunc(gaps, func(gap watermark.Span) bool { return gap.From > j.Takeover.To })
+		return watermark.EndAt(gaps, j.Takeover.AwaitedUntil), err
 	}
 	return watermark.JoinEdges(gaps), err
 }
@@ -331,12 +352,19 @@ func (j *holeJudge) ask(ctx context.Context, q gapQuery) (answer gapAnswer, _ er
 		return answer, nil
 	}
 	request := RangeQuery{Expr: expr, First: q.at, Last: q.at, Step: 1}
-	if q.outage != (watermark.Span{}) {
+	switch {
+	case q.outage == (watermark.Span{}):
+	case !j.isOfTakeover:
 		request.Outlook = watermark.AskForDropped(q.outage)
+	case j.Takeover.CannotAsk:
+		return answer, nil
+	default:
+		request.Outlook = watermark.AskForUncopied(q.outage, j.Takeover.PromotedAt)
 	}
 	if answer.result, answer.gaps, err = j.store.QueryRange(ctx, request); err != nil && !isFault(err) {
 		return answer, err
 	}
+	answer.isKnown = err == nil
 	if j.asked == nil {
 		j.asked = map[gapQuery]gapAnswer{}
 	}

@@ -16,7 +16,7 @@ func (g *Group) Sources() Sources {
 	sources := Sources{}
 	for _, r := range g.Rules {
 		if !r.Recording {
-			for _, metric := range r.writes() {
+			for _, metric := range r.Writes() {
 				sources[metric] = nil
 			}
 		} else if len(r.reads) > 0 {
@@ -26,7 +26,8 @@ func (g *Group) Sources() Sources {
 	return sources
 }
 
-func (r *Rule) writes() []string {
+// Writes returns the metrics that a rule's output may have.
+func (r *Rule) Writes() []string {
 	if r.Recording {
 		return []string{r.Name}
 	}
@@ -45,7 +46,7 @@ func (g *Group) ChangedBy(next *Group) []string {
 	}
 	for _, r := range g.Rules {
 		if !kept[definition{r.Name, r.Expr.String(), r.Recording}] {
-			for _, metric := range r.writes() {
+			for _, metric := range r.Writes() {
 				changed[metric] = true
 			}
 		}

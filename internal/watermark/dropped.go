@@ -24,7 +24,7 @@ const exportTimeout = 10 * second
 // Dropped returns a series' gaps that are Tidemark's fault: the missing points were due in one of the outlook's
 // Outages, and the sender may not have kept them. Some may be only edges.
 func (o *Outlook) Dropped(e Evidence) (gaps []Span) {
-	if len(o.Outages) == 0 || !e.MayDrop || len(e.Times) == 0 {
+	if len(o.Outages) == 0 || !(e.MayDrop || o.PromotedAt != 0) || len(e.Times) == 0 {
 		return nil
 	}
 	interval := exportInterval(e.Times)
@@ -85,6 +85,9 @@ func (o *Outlook) appendInOutages(gaps []Span, silence Span, step int64) []Span 
 
 // appendEdges appends what a series shows by beginning or stopping in an outage.
 func (o *Outlook) appendEdges(gaps []Span, e Evidence, step int64) []Span {
+	if o.PromotedAt != 0 {
+		return o.appendIfLeftBehind(gaps, e, step)
+	}
 	first, last := e.Times[0], e.Times[len(e.Times)-1]
 	if slices.ContainsFunc(o.Outages, func(s Span) bool { return s.From < first && first-step <= s.To }) {
 		gaps = append(gaps, Span{From: unknownFrom, To: first - 1})

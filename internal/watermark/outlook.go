@@ -83,6 +83,8 @@ type Outlook struct {
 	Overdue Span `json:",omitzero"`
 	// Outages, if a rule sets them, are when Tidemark may have failed requests: see Dropped. Append leaves them out.
 	Outages []Span `json:",omitempty"`
+	// PromotedAt, if a rule sets it, makes the Outages a takeover: see AskForUncopied. Append leaves it out.
+	PromotedAt int64 `json:",omitempty"`
 }
 
 // A Refusal is the watermark of the refused series that have all the labels of a pattern.

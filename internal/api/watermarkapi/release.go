@@ -69,7 +69,7 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, id string) {
 // releaseAll returns the tenant as it then is.
 func (cfg Config) releaseAll(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	now := cfg.Clock.Now().UnixMilli()
-	if _, lasts := watermark.RestoredWait(t, now); lasts {
+	if _, lasts := watermark.RestoredWait(t, now); lasts || t.HasGap() {
 		end := catalog.EndAwaiting{Tenants: []string{t.ID}, At: now, Release: true}
 		if err := cfg.Tenants.Apply(ctx, catalog.Change{EndAwaiting: &end}); err != nil {
 			return nil, err

@@ -104,6 +104,8 @@ type ScanRequest struct {
 	// From cluster version 11: asks for the gaps whose first point was due between these times, in place of lagging series.
 	OverdueFrom int64 `protobuf:"varint,92,opt,name=overdue_from,json=overdueFrom,proto3" json:"overdue_from,omitempty"`
 	OverdueTo   int64 `protobuf:"varint,93,opt,name=overdue_to,json=overdueTo,proto3" json:"overdue_to,omitempty"`
+	// From cluster version 12: says that the outages are a takeover, with its promotion at this time.
+	PromotedAt int64 `protobuf:"varint,120,opt,name=promoted_at,json=promotedAt,proto3" json:"promoted_at,omitempty"`
 	// Unless it is 0, a time on the partitions' clocks. The reply then says what has changed since.
 	ChangesSince int64 `protobuf:"varint,12,opt,name=changes_since,json=changesSince,proto3" json:"changes_since,omitempty"`
 	// Forbids reading downsampled points.
@@ -283,6 +285,13 @@ func (x *ScanRequest) GetOverdueFrom() int64 {
 func (x *ScanRequest) GetOverdueTo() int64 {
 	if x != nil {
 		return x.OverdueTo
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetPromotedAt() int64 {
+	if x != nil {
+		return x.PromotedAt
 	}
 	return 0
 }
@@ -811,7 +820,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xc1\t\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xe2\t\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -836,7 +845,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\aoutages\x18[ \x03(\x03R\aoutages\x12!\n" +
 	"\foverdue_from\x18\\ \x01(\x03R\voverdueFrom\x12\x1d\n" +
 	"\n" +
-	"overdue_to\x18] \x01(\x03R\toverdueTo\x12#\n" +
+	"overdue_to\x18] \x01(\x03R\toverdueTo\x12\x1f\n" +
+	"\vpromoted_at\x18x \x01(\x03R\n" +
+	"promotedAt\x12#\n" +
 	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +

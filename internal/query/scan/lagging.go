@@ -145,7 +145,7 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if x.Outlook.AsksForOverdue() {
 		return x.appendIfOverdue(ctx, dst, c)
 	}
-	if !x.Outlook.AsksForLagging() && !mayDrop(c.set, c.index) {
+	if !x.Outlook.AsksForLagging() && x.Outlook.PromotedAt == 0 && !mayDrop(c.set, c.index) {
 		return dst, nil
 	}
 	d, halves, err := checkHalves(ctx, x.Outlook, c.set, c.index, &c.samples)
@@ -216,7 +216,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 func checkHalves(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (_ LaggingSeries, each []progress, _ error) {
 	halves, from, to := set.Halves(i)
 	mark := int64(math.MaxInt64)
-	awaited, vouches, stays := false, false, false
+	awaited, vouches, stays, hasWholeHalf := false, false, false, false
 	var dropped []watermark.Span
 	unbroken := int64(math.MinInt64)
 	failedAt, err := failedScrapes(ctx, set, i, buffer)
@@ -229,7 +229,8 @@ func checkHalves(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			return LaggingSeries{}, nil, err
 		}
 		own, isAwaited := o.Series(e)
-		dropped = append(dropped, o.Dropped(e)...)
+		gaps := o.Dropped(e)
+		dropped, hasWholeHalf = append(dropped, gaps...), hasWholeHalf || o.IsWholeThroughTakeover(e, gaps)
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
 		stays = isAwaited && to-from == 1 && o.Stays(e, own)
@@ -243,6 +244,9 @@ func checkHalves(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 			each = append(each, progress{halves.ID(half).Rank(), own, unbrokenUntil(*o, e, failed), isAwaited, len(e.Times) > 0})
 			unbroken = max(unbroken, each[len(each)-1].unbroken)
 		}
+	}
+	if hasWholeHalf {
+		dropped = nil
 	}
 	return LaggingSeries{
 		Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Stays: stays, Vouches: vouches, Dropped: dropped,

@@ -172,6 +172,7 @@ func (q *Request) Encode() ([]byte, error) {
 		m.Outlook = q.Outlook.Append(nil)
 		m.PaceSince, m.PaceInterval = q.Outlook.Pace.Since, q.Outlook.Pace.Interval
 		m.OverdueFrom, m.OverdueTo = q.Outlook.Overdue.From, q.Outlook.Overdue.To
+		m.PromotedAt = q.Outlook.PromotedAt
 		for _, s := range q.Outlook.Outages {
 			m.Outages = append(m.Outages, s.From, s.To)
 		}
@@ -208,6 +209,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		q.Outlook.Irreplaceable, q.CompleteBeyond = m.Irreplaceable, m.CompleteBeyond
 		q.Outlook.Pace = watermark.Pace{Since: m.PaceSince, Interval: m.PaceInterval}
 		q.Outlook.Overdue = watermark.Span{From: m.OverdueFrom, To: m.OverdueTo}
+		q.Outlook.PromotedAt = m.PromotedAt
 		for ends := range slices.Chunk(m.Outages, 2) {
 			span := watermark.Span{From: ends[0], To: ends[len(ends)-1]}
 			q.Outlook.Outages = append(q.Outlook.Outages, span)
