@@ -149,11 +149,15 @@ func TestRecordsThatReadAPromotionsGapAreMarkedInBothClusters(t *testing.T) {
 	}
 	requireMarked(r.next)
 	_, later := r.next.ask(t, "doubled", short.Add(2*time.Hour))
-	assert.Empty(t, later.Warnings)
+	assert.NotContains(t, fmt.Sprint(later.Warnings), "rules may have recorded")
+	// E505: senders may stay with the old cluster for as long as that has not yielded.
+	assert.False(t, later.Tidemark.Complete)
 
 	r.heal()
 	r.next.awaitFilled()
 	requireMarked(r.next)
+	_, later = r.next.ask(t, "doubled", short.Add(2*time.Hour))
+	assert.Empty(t, later.Warnings)
 	r.oldShell.run(t, "follow --from-token "+adminToken+" --from "+r.next.url, 0)
 	r.old.awaitSame(r.next, at, `sum(sum_over_time(orders[1h])) == 3`, `paired{__replica__="0"}`, `paired{__replica__="1"}`, `paired`)
 	r.old.awaitCopied()
@@ -231,7 +235,9 @@ func TestAnOldClusterThatFollowsAtOnceKeepsThePointsOfTheGap(t *testing.T) {
 	r.next.awaitFilled()
 	got, _ := r.next.ask(t, "uncopied", at)
 	require.Len(t, got, 1)
-	r.old.awaitSame(r.next, at, "copied", "uncopied", "deleted")
+	r.old.awaitSame(r.next, at, "copied", "uncopied", `{__name__=~"copied|deleted"}`)
+	got, _ = r.next.ask(t, "deleted", at)
+	require.Empty(t, got, "E506")
 }
 
 // saveFirst copies the first cluster's disk, and returns a function that puts the copy back.

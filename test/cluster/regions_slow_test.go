@@ -84,6 +84,12 @@ func TestAStandbyTakesOverFromAClusterThatIsKilled(t *testing.T) {
 	require.Contains(t, overGap.Warnings[0], "promoted")
 	require.Equal(t, http.StatusConflict, next.call("POST", "/api/v1/admin/tsdb/delete_series?match[]=uncopied", "").status)
 
+	// A host that has not come over may still be writing to the old cluster, and is awaited.
+	promoted := time.Now()
+	eventually(t, func(t *assert.CollectT) {
+		heard, _ := next.ask(t, fmt.Sprintf(`timestamp(up{host="c"}) > %.3f`, float64(promoted.UnixMilli())/1000), time.Now())
+		require.Len(t, heard, 1)
+	})
 	hosts.set(hosts.dead, "c", true)
 	hosts.set(hosts.hot, "d", true)
 	expect("firing Down_c", "firing Hot_d")
