@@ -40,7 +40,7 @@ func TestAStandbyGoesOnFollowingThroughTheUpgradeOfEitherSide(t *testing.T) {
 					restartAllWith(t, c, program)
 					requireCopied()
 				}
-				eventually(t, func(t *assert.CollectT) { administering(c.Nodes[0]).run(t, "upgrade finalize --yes", 0) })
+				eventually(t, func(t *assert.CollectT) { administering(c.Nodes[0]).run(t, "upgrade finalize", 0) })
 				requireCopied()
 			}
 			r.follow()
