@@ -112,7 +112,7 @@ func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scop
 	const administrators = "/admin"
 	switch scope {
 	case rest.Public:
-	case rest.Admin, rest.Metrics, rest.Usage:
+	case rest.Admin, rest.Metrics, rest.Usage, rest.Standby:
 		conntrack.Identify(w, r, administrators)
 	case rest.Read, rest.Delete: // Their bodies are forms, which are read before any other limit applies.
 		conntrack.ChargeBody(r.Context())

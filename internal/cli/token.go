@@ -25,7 +25,7 @@ func tokenCommand(c *invocation) *cobra.Command {
 		return c.createToken(grant)
 	})
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
-	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards, delete and manage, with --tenant; or metrics, usage or admin")
+	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards, delete and manage, with --tenant; or metrics, usage, standby or admin")
 	create.Flags().Var(&grant.ExpiresIn, "expires-in", "how long it is valid, such as 90d (default: for ever)")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")
 	create.Flags().StringVar(&grant.Selector, "selector", "", `the only series that it may read, such as '{job="shop"}'`)

@@ -187,7 +187,7 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 	}
 	if f.awaitsOld(r.Tenant, link.Cluster) {
 		link.All = false
-		return true, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+		return true, f.setLink(ctx, link, hello)
 	}
 	names := slices.Sorted(maps.Keys(hello.Tenants))
 	if !link.All {
@@ -207,7 +207,7 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 		return false, refusef("nothing is followed, since both clusters have %s, and here that is no copy of the other; "+
 			"delete it at one of them, or follow other tenants with --tenant", nameSome(both))
 	}
-	return false, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	return false, f.setLink(ctx, link, hello)
 }
 
 // awaitsOld reports whether the link is to a cluster from which a tenant, or with an empty name any, is still being taken over.

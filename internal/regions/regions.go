@@ -72,6 +72,8 @@ type Hello struct {
 	Cluster uint64 `json:"cluster"`
 	// Tenants has the generation of each that is no standby.
 	Tenants map[string]uint64 `json:"tenants"`
+	// Caller is the request's token without its hash, from cluster version 12. It is empty for one that is not in the catalog.
+	Caller *catalog.Token `json:"caller,omitempty"`
 }
 
 // A scope is the tenants of one share that a standby follows.

@@ -122,6 +122,13 @@ func (s *Source) Hello(ctx context.Context) (Hello, error) {
 			hello.Tenants[t.ID] = t.Generation
 		}
 	}
+	if !c.Versions().Current.WritesV11() {
+		hello.Caller = new(catalog.Token)
+		if caller := tenant.CallerOf(ctx); caller != nil {
+			*hello.Caller, _ = c.Token(caller.Token)
+			hello.Caller.Hash = nil
+		}
+	}
 	return hello, nil
 }
 

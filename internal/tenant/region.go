@@ -56,6 +56,8 @@ type Region struct {
 	MayBeFilled bool `json:"may_be_filled,omitempty"`
 	// Mended is the time of this cluster's latest loss, after which the tenant's copy has begun again from nothing.
 	Mended int64 `json:"mended,omitempty"`
+	// PinsAcceptance says that its own loss_accepted_until only stands for the other cluster's default.
+	PinsAcceptance bool `json:"pins_acceptance,omitempty"`
 	// Kept is what a copy has, and the recovered catalog of the peer lacks.
 	Kept Kept `json:"kept,omitzero"`
 	// Edits are kept while the tenant is followed, and after it has yielded. A promotion begins them anew.

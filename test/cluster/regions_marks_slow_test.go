@@ -28,7 +28,8 @@ type twoRegions struct {
 	oldShell, nextShell shell
 	first               *localcluster.Cluster
 	cut, heal           func()
-	follow              func()
+	// follow is link, and waits for the copy.
+	link, follow func()
 }
 
 func startTwoRegions(t *testing.T) twoRegions {
@@ -48,8 +49,9 @@ func linkRegions(t *testing.T, first, standby *localcluster.Cluster) twoRegions 
 			require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "does not answer")
 		})
 	}
+	r.link = func() { r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0) }
 	r.follow = func() {
-		r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0)
+		r.link()
 		r.next.awaitCopied()
 	}
 	r.old.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1, "retry_horizon_seconds": 2}`)
@@ -305,7 +307,9 @@ func TestAStandbyNoticesOtherDeletionsInPlaceOfThoseThatWereLost(t *testing.T) {
 			goBack()
 			deleteSome("late", c.made)
 			healedAt := time.Now()
-			r.heal()
+			if r.heal(); c.savedUnfollowed {
+				r.link() // The first cluster has lost the standby's token too.
+			}
 			eventually(t, func(t *assert.CollectT) {
 				require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "has gone back")
 			})

@@ -46,7 +46,7 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 	for scope := range only {
 		only[scope] = issue(t, base, "a", scope).Token
 	}
-	billing := issue(t, base, "", "usage").Token
+	billing, standby := issue(t, base, "", "usage").Token, issue(t, base, "", "standby").Token
 	routes := decode[map[string]string](t, call("GET", base+"/admin/routes", "", bearer(adminToken)...))
 	require.Contains(t, routes, "POST /api/v1/write")
 	for pattern, need := range routes {
@@ -58,7 +58,9 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 		}
 		isForBilling := pattern == "GET /admin/usage" || pattern == "GET /admin/usage/range"
 		require.Equal(t, isForBilling, need == "usage", pattern)
-		if !isForBilling && regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
+		isForStandby := strings.HasPrefix(path, "/admin/regions/")
+		require.Equal(t, isForStandby, need == "standby", pattern)
+		if !isForBilling && !isForStandby && regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
 			require.Equal(t, "admin", need, pattern)
 		}
 		paths := []string{regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")}
@@ -70,6 +72,7 @@ func TestEveryRouteIsGuarded(t *testing.T) {
 			assert.Equal(t, http.StatusUnauthorized, status(), pattern)
 			assert.Equal(t, http.StatusUnauthorized, status(bearer(only["read"]+"x")...), pattern)
 			assert.Equal(t, need != "usage", status(bearer(billing)...) == http.StatusForbidden, "%s with usage", pattern)
+			assert.Equal(t, need != "standby", status(bearer(standby)...) == http.StatusForbidden, "%s with standby", pattern)
 			for scope, token := range only {
 				assert.Equal(t, scope != need, status(bearer(token)...) == http.StatusForbidden, "%s with %s", pattern, scope)
 				assert.Equal(t, http.StatusForbidden, status(bearer(token, "X-Scope-OrgID", "b")...), pattern)

@@ -52,7 +52,7 @@ func (a *Authorizer) checkRights(r *http.Request, owner string, token catalog.To
 		return fmt.Errorf("tenant must be %s, or left out", owner)
 	}
 	if slices.ContainsFunc(token.Scopes, func(scope string) bool { return slices.Contains(rest.ClusterScopes(), rest.Scope(scope)) }) {
-		return errors.New("scopes: admin, metrics and usage are for the whole cluster, and only POST /admin/tokens grants them")
+		return errors.New("scopes: admin, metrics, usage and standby are for the whole cluster, and only POST /admin/tokens grants them")
 	}
 	return a.checkLife(r, token)
 }

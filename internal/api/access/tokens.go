@@ -211,11 +211,11 @@ func (g Grant) check() error {
 		return nil
 	}
 	if len(g.Scopes) == 0 {
-		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics, usage or admin")
+		return errors.New("give at least one scope: write, read, rules, dashboards, delete, manage, metrics, usage, standby or admin")
 	}
 	for _, scope := range g.Scopes {
 		if !slices.Contains(rest.TenantScopes(), rest.Scope(scope)) {
-			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics, usage and admin", scope)
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, manage, metrics, usage, standby and admin", scope)
 		}
 	}
 	return tenant.CheckID(g.Tenant)

@@ -44,13 +44,13 @@ func Routes(source *regions.Source, follower *regions.Follower) []rest.Route {
 			promoted, err := follower.Promote(r.Context(), r.URL.Query().Get("tenant"))
 			answer(w, promoted, err)
 		}},
-		{Pattern: "GET " + regions.HelloPath, Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
+		{Pattern: "GET " + regions.HelloPath, Scope: rest.Standby, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
 			hello, err := source.Hello(r.Context())
 			answer(w, hello, err)
 		}},
-		{Pattern: "POST " + regions.RoundPath, Scope: rest.Admin, Serve: message(source.Round), OnlyReads: true},
-		{Pattern: "POST " + regions.CopyPath, Scope: rest.Admin, Serve: message(source.Copy), OnlyReads: true},
-		{Pattern: "POST " + regions.YieldPath, Scope: rest.Admin, Serve: message(source.Yield)},
+		{Pattern: "POST " + regions.RoundPath, Scope: rest.Standby, Serve: message(source.Round), OnlyReads: true},
+		{Pattern: "POST " + regions.CopyPath, Scope: rest.Standby, Serve: message(source.Copy), OnlyReads: true},
+		{Pattern: "POST " + regions.YieldPath, Scope: rest.Standby, Serve: message(source.Yield)},
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	Manage     Scope = "manage"
 	Metrics    Scope = "metrics"
 	Usage      Scope = "usage"
+	Standby    Scope = "standby"
 	Admin      Scope = "admin"
 )
 
@@ -38,7 +39,7 @@ const (
 func TenantScopes() []Scope { return []Scope{Write, Read, Rules, Dashboards, Delete, Manage} }
 
 // ClusterScopes returns the others that a token may have, each alone.
-func ClusterScopes() []Scope { return []Scope{Admin, Metrics, Usage} }
+func ClusterScopes() []Scope { return []Scope{Admin, Metrics, Usage, Standby} }
 
 // Route is one endpoint.
 type Route struct {

@@ -186,6 +186,7 @@ func (s *state) mirrorProfile(m Mirror) error {
 	if !exists {
 		*r = tenant.Region{Standby: true, Peer: s.Link.Cluster, Generation: p.Record.Generation, Repeated: m.Repeated, Seed: p.Seed, Began: m.At, Epoch: r.Epoch}
 	}
+	r.PinsAcceptance = record.Overrides[lossAcceptedUntil] != nil && p.Record.Overrides[lossAcceptedUntil] == nil && !s.Versions.Current.WritesV11()
 	r.Term, r.LostAt, r.PeerGapAt, r.Handover, r.Sum = p.Term, max(r.LostAt, p.LostAt), p.GapAt, p.Handover, m.Sum
 	if r.Born, r.Kept, r.Edits = cmp.Or(p.Born, r.Born), kept, nil; p.GapAt == 0 {
 		r.Deleted = tenant.DeletionLog{} // The Bequest has been taken.
@@ -280,6 +281,10 @@ func (s *state) overridesFor(p *Profile) (tenant.Overrides, error) {
 		if !bytes.Equal(value, values[0][name]) {
 			overrides[name] = value
 		}
+	}
+	if p.Settings.ConfirmSeconds == nil && here.ConfirmSeconds != nil && !s.Versions.Current.WritesV11() {
+		// An override of null would mean this cluster's default.
+		overrides["confirm_seconds"] = pinnedConfirm(p.Settings)
 	}
 	delete(overrides, "partitions")
 	if p.Settings.Partitions > max(s.Tenants[p.Tenant].ShardSize, s.Deleted[p.Tenant].ShardSize, 1) {

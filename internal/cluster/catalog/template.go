@@ -21,6 +21,7 @@ func (s *state) configureTemplate(c Configure) error {
 	if len(settings.OwnLimits) > 0 {
 		return invalid("own_limits are each team's own, and cannot be set on %s", tenant.Template)
 	}
+	s.pinSettingsOfCopies(c.Overrides)
 	s.Template = template
 	if c.Overrides["retention_days"] != nil && template["retention_days"] != nil && !c.Restored {
 		s.UnconfirmedRetentions = false

@@ -28,3 +28,15 @@ func TestAStampedBatchKeepsItsGenerationWhenItIsShortened(t *testing.T) {
 	require.False(t, p.Predates(301), "a batch without a stamp must be applied as it always was")
 	require.Error(t, p.Decode(data[:2]))
 }
+
+func TestABatchKeepsItsEpochWhenItIsShortened(t *testing.T) {
+	series := []model.Series{{ID: model.SeriesID{Hi: 1}, Points: []model.Point{{T: 1, V: 2}}}}
+	for _, stamp := range []Stamp{{Epoch: 1 << 40}, {Generation: 3, Source: 7, Epoch: 1}} {
+		data := Append(stamp.Append(nil), "a", 8, 0, series)
+		require.NoError(t, CheckVersion(data))
+		var p Batch
+		require.NoError(t, p.Decode(data))
+		require.NoError(t, p.Decode(p.AppendBySerial(nil, []uint64{1})))
+		require.Equal(t, stamp, p.Stamp)
+	}
+}

@@ -1,0 +1,46 @@
+package partition
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// E196, E207, E524: a node that was paused or cut off wrote by rights that it had lost.
+func TestALogRefusesTheWritesAndDeletionsOfAnEarlierEpoch(t *testing.T) {
+	in := func(generation, epoch uint64, at int64) []byte {
+		return append(batch.Stamp{Generation: generation, Epoch: epoch}.Append(nil), point(8, "a", true, at)...)
+	}
+	s := empty(t)
+	s.tick(1_000_000)
+	require.Empty(t, s.write(t, in(0, 0, 1)))
+	for _, epoch := range []uint64{7, 5} {
+		require.NoError(t, s.RaiseEpochs(t.Context(), LeastEpoch{Tenant: "team", Epoch: epoch}))
+	}
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	s, err = open(t, s.dir, snapshot)
+	require.NoError(t, err)
+
+	refused := []BatchResult{{Batch: 0, Superseded: true}, {Batch: 1, Superseded: true}}
+	require.Equal(t, refused, s.write(t, in(0, 0, 9), in(0, 6, 9), in(0, 7, 2), in(0, 8, 3)))
+	require.EqualValues(t, 3, s.Shard().Newest("team"))
+
+	deleteIn := func(epoch uint64) error {
+		return s.DeleteSeries(tenant.WithCaller(t.Context(), &tenant.Caller{Tenant: "team", Epoch: &epoch}), shard.Deletion{
+			ID: epoch, Tenant: "team", MaxT: math.MaxInt64, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "a")}},
+		})
+	}
+	require.ErrorIs(t, deleteIn(6), tenant.ErrSuperseded)
+	require.NoError(t, deleteIn(7))
+
+	require.NoError(t, s.DeleteTenant(t.Context(), "team", 40))
+	require.NoError(t, s.RaiseEpochs(t.Context(), LeastEpoch{Tenant: "team", Epoch: 9}))
+	require.Empty(t, s.write(t, in(40, 0, 4)), "neither the old fence nor a late one shuts out the next tenant of the name")
+}
