@@ -1,6 +1,6 @@
 # A standby cluster that can take over
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but [fencing by epochs](fencing-by-epochs.md), [copying beside the rounds](copying-beside-the-rounds.md) and [what a takeover keeps](what-a-takeover-keeps.md) replace the wait for the old cluster, the one loop, and the hole in which no alert starts.
 
 ## The problem
 
@@ -97,6 +97,5 @@ The first copy, of about three minutes of points, took 80 s. **Catching up after
 
 - **Moving a tenant is not built.** Following and promoting a tenant while both clusters are up comes close: the old one yields within a second, and the gap is filled about 15 s later. A move would yield first and promote last, so that there is no gap and no second page, and the old cluster would have to pass on writes and queries.
 - What rules record from the gap is not evaluated again once that is filled. Answers are marked, [also once the rule has gone](bugs/w1200-a-deleted-rules-records-lose-a-promotions-mark.md).
-- A yield does not bind the old cluster's nodes that are cut off from its catalog.
 - A first cluster that has gone back without a deletion is not noticed, and the standby has more than it. One that has lost a deletion [is](bugs/w1201-a-standby-misses-deletions-after-the-first-cluster-has-gone-back.md).
 - No test in CI promotes with a real Alertmanager, and none has run on more than one machine.

@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: False pages
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-Deleting a standby's copy resolves the live cluster's firing alerts. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** false page (a false resolution, and then a second page)
 - **Takes:** plain use
 - **Promise:** "A standby evaluates no rules and notifies nobody" (docs/regions.md, F2).
-- **Shown:** 3 of 3 runs, and 2 of 2 with `--old`. The control, without the deletion, passes.
 
 Both clusters use one Alertmanager, and `DiskFull` is firing. The operator gives up the standby. `follow --stop` says "The copies stay standbys until you promote or delete them", so they run `tenant delete` there.
 
@@ -29,12 +18,16 @@ With `--old`, the same follows from deleting the tenant at the old cluster after
 
 ## The cause
 
-Sure. `deletion.Service.deleteTenant` resolves the pages in the tenant's partitions, which here are copies, or the old cluster's orphans. `notify.Client.Post` drops a standby's notifications by asking `Catalog.IsStandby`. But the tenant has left the catalog by then, and no link covers its name, so that is false.
+As the code was at f5a61808:
+
+`deletion.Service.deleteTenant` resolves the pages in the tenant's partitions, which here are copies, or the old cluster's orphans. `notify.Client.Post` drops a standby's notifications by asking `Catalog.IsStandby`. But the tenant has left the catalog by then, and no link covers its name, so that is false.
 
 `share.deleteTenant` knows the danger, and takes the pages away first. The operator's deletion does not.
 
-## The same mistake elsewhere
+## The fix
 
-By the code, a tenant's own `alertmanager_urls` are copied, and are kept in `DeletedTenant`. So such a tenant is hit even if the clusters' `--alertmanager` differ.
+The catalog notes that a deleted tenant was a copy, and it counts as a standby until the deletion has ended. So nothing is sent for it.
 
-Note in `DeletedTenant` that it was a standby, and resolve nothing for it.
+## The tests
+
+`TestNeitherDeletingACopyNorATakeoverResolvesAFiringAlert` and `TestDroppingACopyRevokesAndResolvesNothing`.

@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Lost data
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-A standby that is cut off expires samples by a retention that has been raised, and never copies them again. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** lost data, and a wrong answer
 - **Takes:** a rare combination: `retention_days` is raised during a cut, and a block expires before the link is back
 - **Promise:** "The standby has every sample that the first cluster had acknowledged at the time *as of*", and "After a cut of any length ... the standby catches up by itself" (docs/regions.md, F1).
-- **Shown:** 3 of 3 runs. The control, in which the raise is copied before the cut, passes.
 
 The script uses a retention of a minute and `--block-duration 10s`. The link is cut, and the retention is raised to 30 days at the first cluster, which then keeps everything. The standby goes on dropping blocks by the old retention.
 
@@ -29,10 +18,14 @@ With real settings, the loss is whatever passed the old retention during the cut
 
 ## The cause
 
-Sure. A standby drops expired blocks by its own catalog, which only confirms the copy. Catching up asks only for what was *written* since *as of* (`wanted.Since`). `mirrorProfile` notices no raise, and takes the first cluster's `FormerRules` in place of its own, so nothing warns.
+As the code was at f5a61808:
 
-## The same mistake elsewhere
+A standby drops expired blocks by its own catalog, which only confirms the copy. Catching up asks only for what was *written* since *as of* (`wanted.Since`). `mirrorProfile` notices no raise, and takes the first cluster's `FormerRules` in place of its own, so nothing warns.
 
-By the code, a retention that is lowered by mistake, and raised again during a cut, can empty the standby. So can the standby's own `_default`, where a copy's value is not pinned.
+## The fix
 
-Have a standby expire by *as of*, and not by its clock.
+A standby's shards drop nothing while the copy is over ten seconds behind, and otherwise keep points for a minute longer than the retention. So a raise always comes in time. Answers hide expired points as before.
+
+## The tests
+
+`TestACopyExpiresNoPointThatARaisedRetentionMayKeep`.

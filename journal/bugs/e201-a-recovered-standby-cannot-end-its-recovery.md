@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Crashes and hangs
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-A standby that has been recovered cannot end its recovery, and stops copying at the next deletion. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** crash or hang
 - **Takes:** an ordinary fault: the standby loses most of its disks
 - **Promise:** "After a cut of any length, or a failure on either side, the standby catches up by itself" (docs/regions.md, F3). `loss_accepted_until` ends a recovery (docs/backup.md).
-- **Shown:** 3 of 3 runs. The control, whose nodes are only restarted, passes.
 
 After `recover`, the standby copies again, and its answers are marked for the recovery. Neither command that Tidemark names ends that:
 
@@ -32,10 +21,14 @@ Setting `loss_accepted_until` at the *first* cluster frees it. Nothing says so, 
 
 ## The cause
 
-Sure. The acceptance is a setting, and a copy's settings are the first cluster's: `refuseEditOfStandby`, `share.mirrorCommon` and `overridesFor`. `share.delete` goes through `AdmitDeletion`, which heeds the standby's own recovery.
+As the code was at f5a61808:
 
-## The same mistake elsewhere
+The acceptance is a setting, and a copy's settings are the first cluster's: `refuseEditOfStandby`, `share.mirrorCommon` and `overridesFor`. `share.delete` goes through `AdmitDeletion`, which heeds the standby's own recovery.
 
-By the code, nothing copies again what a standby's partition has lost behind its catalog's *as of*, as after `--reset`, although the first cluster has it. An acceptance at the first cluster then ends the only mark.
+## The fix
 
-Treat a loss at a standby as `Restart` does: copy the tenant from the beginning, and end the recovery when that is done.
+A loss at a standby has each tenant copied again from the beginning. The same change notes the loss as *mended*, since the tenant's answers are marked anyway until that copy is whole. A repeated deletion does not wait for the standby's recovery, and points that were set aside in its bucket are given up once the copy is current.
+
+## The tests
+
+`TestTwoRegionsEndAsOneThatNeverFails`, which recovers the standby from a node that is behind.

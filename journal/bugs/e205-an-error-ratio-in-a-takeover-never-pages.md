@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Lost pages
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-A true breach of an error ratio during a takeover never pages, though no sample is missing. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** lost page
 - **Takes:** plain use (a planned promotion), or an outage whose senders keep their samples
 - **Promise:** "Rules go on from the last evaluation that was copied", and only "no alert starts or ends *for lack of samples*" (docs/regions.md). "Alerts may be delayed" (the brief). The linked docs/backup.md says that such an alert "starts only after the wait", but not that a breach is dropped.
-- **Shown:** 3 of 3 runs, and 1 of 1 with `--outage`. Both controls, without the promotion, pass.
 
 A service fails for 15 s just after a planned promotion. Every sample arrives, and a query shows the breach. `up == 0` pages. These never do, not even late, and no notice comes:
 
@@ -31,10 +20,14 @@ With `--outage`, the failure falls while the old cluster is dead, and the sender
 
 ## The cause
 
-Sure. `holeJudge.judge` (rules/holes.go) deletes each new breach in windows up to `Restored.To`, if its rule *could* be started by lacking samples. It never asks whether any are lacking, although those windows have waited for the senders.
+As the code was at f5a61808:
 
-## The same mistake elsewhere
+`holeJudge.judge` (rules/holes.go) deletes each new breach in windows up to `Restored.To`, if its rule *could* be started by lacking samples. It never asks whether any are lacking, although those windows have waited for the senders.
 
-E198 is the other half of that shortcut. By the code, windows from before `Restored.From`, which a lagging group still owes, are dropped too.
+## The fix
 
-Treat the span as an outage: hold a breach only if its series have a gap there.
+A breach in a takeover is left out only if the alert's own series have a gap that can start it. See [What a takeover keeps](../what-a-takeover-keeps.md).
+
+## The tests
+
+`TestATakeoverThatLacksNoSampleChangesNoPage`.

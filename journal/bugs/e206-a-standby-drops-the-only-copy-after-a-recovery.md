@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Lost data
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-After the first cluster is recovered with an old retention, the standby drops the only copy of the history. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** lost data
 - **Takes:** a rare combination: the first cluster is recovered from a node that missed a longer retention
 - **Promise:** "Never lose data that was confirmed as saved" (the brief). `recover` says: "It may have missed a longer retention ... No expired point leaves the disks until you have" checked it.
-- **Shown:** 3 of 3 runs. The control, whose survivor knows the longer retention, passes: the standby keeps all 100 samples.
 
 While one node is down, a tenant's retention is raised from 15 to 400 days, and 100 old samples are imported. The standby copies them. The other two nodes are lost, and the operator runs `recover` on the one that is left.
 
@@ -29,10 +18,14 @@ The operator then sets 400 days again, as `recover` asks. The samples are in nei
 
 ## The cause
 
-Sure. The guard is `UnconfirmedRetentions` in the first cluster's catalog. `Profile` (cluster/catalog/mirror.go) carries the settings without it, so `mirrorProfile` applies a lowered retention as if a person had chosen it.
+As the code was at f5a61808:
 
-## The same mistake elsewhere
+The guard is `UnconfirmedRetentions` in the first cluster's catalog. `Profile` (cluster/catalog/mirror.go) carries the settings without it, so `mirrorProfile` applies a lowered retention as if a person had chosen it.
 
-E208 is the same for a whole tenant. By the code, rules, pagers and tokens that the recovered catalog has missed are also deleted at the standby.
+## The fix
 
-Have the standby notice that the first catalog has gone back, by its `RecoveredAt`, and stop as `stopAtFork` does.
+A document says when its catalog was recovered, for as long as the loss is not accepted or the retentions not confirmed. Meanwhile the copy keeps its longer retention, its newer rules and pager, and whatever that catalog lacked when it was first seen. Samples go on being copied. See [What a takeover keeps](../what-a-takeover-keeps.md).
+
+## The tests
+
+`TestACopyKeepsWhatARecoveredCatalogLacksUntilItsLossIsAccepted`.

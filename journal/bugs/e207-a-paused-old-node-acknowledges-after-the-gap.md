@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Lost data
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-A paused node of the old cluster acknowledges writes after the gap has ended, and they are lost. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** lost data, and a wrong answer
 - **Takes:** an ordinary fault: one node is paused for about 20 s during a promotion
 - **Promise:** "Killing, pausing, cutting off or restarting a node may cost time, but never a right answer" (the brief). The old cluster's tenants "become standbys, which page nobody and refuse writes" (docs/regions.md). Its limits excuse only a node that is *cut off* from its catalog. Here no network fails.
-- **Shown:** 3 of 3 runs, which lost 1, 8 and 8 of 8 samples. The control, without the pause, passes. So does a node that is killed and restarted instead.
 
 One of the old cluster's three nodes is paused. The standby is promoted, the old cluster yields, and eight writes wait at the paused node, within a sender's usual timeout of 30 s. The gap is filled, and its mark ends.
 
@@ -27,10 +16,14 @@ The node wakes, and answers those writes with 204. The samples are stored in the
 
 ## The cause
 
-Sure. Only the intake refuses a standby's writes, by its own copy of the catalog (intake/admit.go). The partitions' leaders, which knew of the yield for 15 s, take the batch. `peer.takeOver` fills in once, after `stillAfter`, which assumes that 12 s outlast every write.
+As the code was at f5a61808:
 
-## The same mistake elsewhere
+Only the intake refuses a standby's writes, by its own copy of the catalog (intake/admit.go). The partitions' leaders, which knew of the yield for 15 s, take the batch. `peer.takeOver` fills in once, after `stillAfter`, which assumes that 12 s outlast every write.
 
-This is also the cause of the documented limit. By the code, a paused leader's recording rules can write late in the same way.
+## The fix
 
-Fence the tenant in each partition's log as it yields, as a tenant's deletion does, and fill in after the fences.
+A yield gives the tenant a new epoch, and is answered once each of its partitions refuses the earlier ones. The wait of 12 s is left only for an old cluster at version 11. See [Fencing by epochs](../fencing-by-epochs.md).
+
+## The tests
+
+`TestANodeThatMissesAPromotionAcknowledgesNothingAfterTheGap` and `TestALogRefusesTheWritesAndDeletionsOfAnEarlierEpoch`.

@@ -2,16 +2,6 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Crashes and hangs
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-A standby's first copy takes the first cluster's node far past `--memory`. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -19,7 +9,6 @@ An outside test of f5a61808 found it, on the unchanged programs.
 - **Kind:** crash or hang (memory past the limit, on the cluster that is in service)
 - **Takes:** plain use: `tidemark follow`, and a tenant whose pods come and go
 - **Promise:** "No tenant can take a node over its `--memory`" (L6). "The first cluster never waits for a standby" (docs/regions.md).
-- **Shown:** 2 of 2 runs. The control, a backup, passes.
 
 A tenant's last three days hold three million series that have ended. They are in blocks, and the node, with `--memory 256MiB`, holds 17 to 174 MiB. A large standby begins to follow it. The first cluster's node goes to 542 and 596 MiB while the copy lasts.
 
@@ -31,6 +20,10 @@ The script loads the history with more memory, only to save time, and restarts t
 
 Sure, from a heap profile: 99% of 486 MB was under `Source.readSelection` in `internal/regions/replicas.go`. It selects all of a tenant's series for all time in one `Store.Select`, with no `Room`, `Reserve` or `MaxSeries`, and holds the set until the last page has been fetched.
 
-## The same mistake elsewhere
+## The fix
 
-E253. `tempReplica.seriesOf` in `internal/backup/replica.go` selects in the same way, in the process that restores. Make a budget a required part of `shard.Selection`, and copy a block or a `scan.Slice` at a time. An interrupted copy could then go on where it was, too.
+A reading selects a slice of the series at a time, by the hash of their IDs, and takes its memory from the node's budget for queries. See [Copying beside the rounds](../copying-beside-the-rounds.md).
+
+## The tests
+
+`TestSlicesHaveEverySeriesOnceAndFitTheirRoom` and `TestATenantThatDoesNotFitHoldsUpNoOtherAtAStandby`. No test in CI measures the process's memory.

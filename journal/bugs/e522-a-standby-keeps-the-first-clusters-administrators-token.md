@@ -2,20 +2,23 @@
 
 Area: Joining, replacing and recovering
 
-Harm: Access
-
-Cause: Recovery and standbys
-
-**This bug is open.**
-
-## Known issue
-
-The first cluster's administrator's token lies in clear in the standby's catalog, on every node's disk. It stays in the log after the link ends. Whoever reads one such disk owns the first cluster. No test shows it yet.
-
 ## How it showed
 
 An outside review of f5a61808 found it in the journal, the manual and the code.
 
 - **Takes:** Plain use of a standby
 - **Promise:** A7: only a token's hash is kept
-- **Source:** `internal/cluster/catalog/regions.go` (`link.Token`); `docs/regions.md`, "Limits"
+
+The first cluster's administrator's token lies in clear in the standby's catalog, on every node's disk. It stays in the log after the link ends. Whoever reads one such disk owns the first cluster.
+
+## The cause
+
+The routes that a standby asks needed the scope `admin`, so the link kept the token that the operator gave.
+
+## The fix
+
+`follow` has the first cluster make a token with the scope `standby`, which reaches only the four routes under `/admin/regions/`, and keeps that. It revokes the one that it replaces. The price is that a first cluster which is recovered has to confirm that token, or has lost it, where `--admin-token` went on working. A link from before version 12 keeps its token until `follow` is run again.
+
+## The tests
+
+`TestAStandbyKeepsNoAdministratorsToken` and `TestEveryRouteIsGuarded`.
