@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -33,7 +34,7 @@ func (p *peer) endOrphans(
 	}
 	requests, failure := map[model.Partition]adoptRequest{}, error(nil)
 	for _, t := range promoted {
-		told, err := toldSince(states.homes[t.ID].Pager, t.Region.Copied.AsOf-(statesEvery+roundEvery).Milliseconds())
+		told, err := uncopiedOfPager(states.homes[t.ID].Pager, t)
 		for _, from := range partitions[t.ID] {
 			err = cmp.Or(err, states.failed[from])
 		}
@@ -92,17 +93,22 @@ func (p *peer) readStates(ctx context.Context, of []*tenant.Tenant, withDashboar
 	return states, err
 }
 
-// toldSince returns the part of a pager's export that its notifications since some time have left firing, or nil. The earlier ones were copied.
-func toldSince(export []byte, since int64) ([]byte, error) {
+// uncopiedOfPager returns the part of a pager's export that a promoted tenant may lack, or nil: what its notifications since the copy
+// have left firing, and the silences that were edited between the copy and the promotion. Later ones may be meant to quiet the old cluster.
+func uncopiedOfPager(export []byte, t *tenant.Tenant) ([]byte, error) {
+	since := t.Region.Copied.AsOf - (statesEvery + roundEvery).Milliseconds()
 	var state pagerstate.Tenant
 	if err := codec.UnmarshalStrict(export, &state); err != nil {
 		return nil, err
 	}
 	records := slices.DeleteFunc(state.Records, func(r *pagerstate.Record) bool { return len(r.Firing) == 0 || r.NotifiedAt < since })
-	if len(records) == 0 {
+	silences := slices.DeleteFunc(state.Silences, func(s *pagerstate.Silence) bool {
+		return s.UpdatedAt < since || s.UpdatedAt >= t.Region.PromotedAt || !t.HasGap()
+	})
+	if len(records)+len(silences) == 0 {
 		return nil, nil
 	}
-	return codec.AppendProto(nil, &pagerstate.Tenant{Alerts: state.Alerts, Records: records}), nil
+	return codec.AppendProto(nil, &pagerstate.Tenant{Alerts: state.Alerts, Records: records, Silences: silences}), nil
 }
 
 // inherit is what a partition's leader does with an adoptRequest that is OfOrphans.
@@ -116,18 +122,23 @@ func (f *Follower) inherit(ctx context.Context, replica *partition.Replica, r ad
 		}
 		op.Tenants, op.States = append(op.Tenants, id), append(op.States, pages)
 		if here := f.cfg.Catalog.Pager(id); here != nil && r.Pagers[id] != nil {
-			all.Go(func() error {
-				var told pagerstate.Tenant
-				if err := codec.UnmarshalStrict(r.Pagers[id], &told); err != nil {
-					return err
-				}
-				_, err := replica.ProposePager(ctx, &pagerstate.Change{
-					Tenant: id, Epoch: here.Created, Inherits: true, Alerts: told.Alerts, Records: told.Records,
-					At: f.cfg.Clock.Now().UnixMilli(), MaxBytes: t.Settings.MaxPagerBytes(),
-				})
-				return err
-			})
+			all.Go(func() error { return f.inheritPager(ctx, replica, t, here, r.Pagers[id]) })
 		}
 	}
 	return errors.Join(proposeRules(replica, op), all.Wait())
+}
+
+// inheritPager takes a result of uncopiedOfPager. Of two versions of a silence, the pager keeps the later.
+func (f *Follower) inheritPager(ctx context.Context, replica *partition.Replica, t *tenant.Tenant, here *catalog.Pager, export []byte) error {
+	var theirs pagerstate.Tenant
+	if err := codec.UnmarshalStrict(export, &theirs); err != nil {
+		return err
+	}
+	for _, change := range []*pagerstate.Change{{Silences: theirs.Silences}, {Inherits: true, Alerts: theirs.Alerts, Records: theirs.Records}} {
+		change.Tenant, change.Epoch, change.At, change.MaxBytes = t.ID, here.Created, f.cfg.Clock.Now().UnixMilli(), t.Settings.MaxPagerBytes()
+		if _, err := replica.ProposePager(ctx, change); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -122,12 +122,12 @@ func (o *takeover) inheritAndFill(ctx context.Context, inherited map[string]uint
 		if o.states, err = o.readStates(ctx, yielded, nil); err != nil {
 			return err
 		}
-		// This comes first, since the old cluster loses its pages once it follows.
+		// The edits come first, since they may bring the pager to which the pages and silences belong.
+		o.inheritEdits(ctx, yielded)
 		o.endNewOrphans(ctx, yielded, inherited)
 		if err := o.inheritTokens(ctx); err != nil {
 			return err
 		}
-		o.inheritEdits(ctx, yielded)
 		if !o.answer.Fenced && !clock.Sleep(ctx, stillAfterV11) {
 			return ctx.Err()
 		}

@@ -16,7 +16,7 @@ After the burst has ended, the **first** cluster's node grows by about 11 MiB a 
 
 ## The cause
 
-Sure, from a heap profile: 98% of 1,422 MB was under `regions.(*Source).read`.
+A heap profile showed it: 98% of 1,422 MB was under `regions.(*Source).read`.
 
 The tap overflows, so the standby falls back on `peer.copy` in `internal/regions/points.go`. When a page is refused, it abandons that reading and begins another. Nothing tells the first cluster, which keeps each one for `2*copyTimeout`, and up to `mostReadings` (16) at once. That bound assumes two pages for each. But each holds a `shard.Set` of all the tenant's series, since `Source.readSelection` in `replicas.go` selects with no `Room` or `Reserve`.
 

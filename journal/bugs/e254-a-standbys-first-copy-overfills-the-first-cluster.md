@@ -18,7 +18,7 @@ The script loads the history with more memory, only to save time, and restarts t
 
 ## The cause
 
-Sure, from a heap profile: 99% of 486 MB was under `Source.readSelection` in `internal/regions/replicas.go`. It selects all of a tenant's series for all time in one `Store.Select`, with no `Room`, `Reserve` or `MaxSeries`, and holds the set until the last page has been fetched.
+A heap profile showed it: 99% of 486 MB was under `Source.readSelection` in `internal/regions/replicas.go`. It selects all of a tenant's series for all time in one `Store.Select`, with no `Room`, `Reserve` or `MaxSeries`, and holds the set until the last page has been fetched.
 
 ## The fix
 

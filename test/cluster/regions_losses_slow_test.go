@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -134,6 +135,47 @@ func TestATenantThatIsDeletedAfterATakeoverEndsInTheOldClusterToo(t *testing.T) 
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, http.StatusNotFound, r.old.call("GET", "/admin/tenants/a", "").status)
 	})
+}
+
+// E506. The oracle of two regions has the settings, rules, tokens and deletions of series.
+func TestATakeoverKeepsTheSilencesAndDashboardsThatWereNotCopied(t *testing.T) {
+	t.Parallel()
+	r := startTwoRegions(t)
+	r.follow()
+	r.cut()
+	equip(r.old, startWebhook(t))
+	for _, id := range []string{"old", "both"} {
+		r.old.must("PUT", "/api/v1/dashboards/"+id, `{"title": "Of the old", "panels": []}`)
+	}
+	r.nextShell.run(t, "promote", 0)
+	r.next.must("PUT", "/api/v1/dashboards/both", `{"title": "Of the new", "panels": []}`)
+	r.old.must("POST", "/alertmanager/api/v2/silences",
+		fmt.Sprintf(`{"matchers": [{"name": "alertname", "value": "Quieted"}], "endsAt": %q}`, time.Now().Add(time.Hour).Format(time.RFC3339)))
+	r.heal()
+	r.next.awaitFilled()
+	require.Contains(t, r.next.must("GET", "/api/v1/dashboards/old", "").body, "Of the old")
+	require.Contains(t, r.next.must("GET", "/api/v1/dashboards/both", "").body, "Of the new")
+	silences := r.next.must("GET", "/alertmanager/api/v2/silences", "").body
+	require.Contains(t, silences, "Muted")
+	require.NotContains(t, silences, "Quieted")
+}
+
+func TestATakeoverKeepsTheDeletionOfADashboard(t *testing.T) {
+	if knownbug.Open(t, "E506", "the deleted dashboard is back") {
+		return
+	}
+	r := startTwoRegions(t)
+	r.old.must("PUT", "/api/v1/dashboards/d", `{"title": "D", "panels": []}`)
+	r.follow()
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, r.next.call("GET", "/api/v1/dashboards/d", "").status)
+	})
+	r.cut()
+	r.old.must("DELETE", "/api/v1/dashboards/d", "")
+	r.nextShell.run(t, "promote", 0)
+	r.heal()
+	r.next.awaitFilled()
+	require.Equal(t, http.StatusNotFound, r.next.call("GET", "/api/v1/dashboards/d", "").status, "the deleted dashboard is back")
 }
 
 // E207, E524.

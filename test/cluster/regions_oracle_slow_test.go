@@ -107,11 +107,19 @@ func (h *regionHistory) follow() {
 func (h *regionHistory) both(method, path, body string) {
 	h.t.Helper()
 	h.t.Log(method, path, body)
-	for _, a := range []account{h.active.account, h.control} {
-		eventually(h.t, func(t *assert.CollectT) {
-			got := a.call(method, path, body)
-			require.True(t, got.status/100 == 2 || (method == "DELETE" && got.status == http.StatusNotFound), "%d %s", got.status, got.body)
-		})
+	var status int
+	eventually(h.t, func(t *assert.CollectT) {
+		got := h.active.call(method, path, body)
+		status = got.status
+		require.True(t, status/100 == 2 || (method == "DELETE" && status == http.StatusNotFound), "%d %s", status, got.body)
+	})
+	// A promoted cluster does not delete what it has yet to inherit. Otherwise a 404 may follow a try whose answer was lost.
+	if status == http.StatusNotFound && h.hasGap {
+		h.t.Log("it was not found")
+	} else if method == "DELETE" {
+		require.Contains(h.t, []int{http.StatusAccepted, http.StatusNotFound}, h.control.call(method, path, body).status)
+	} else {
+		h.control.must(method, path, body)
 	}
 }
 
