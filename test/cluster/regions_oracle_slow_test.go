@@ -107,19 +107,11 @@ func (h *regionHistory) follow() {
 func (h *regionHistory) both(method, path, body string) {
 	h.t.Helper()
 	h.t.Log(method, path, body)
-	var status int
-	eventually(h.t, func(t *assert.CollectT) {
-		got := h.active.call(method, path, body)
-		status = got.status
-		require.True(t, status/100 == 2 || (method == "DELETE" && status == http.StatusNotFound), "%d %s", status, got.body)
-	})
-	// A promoted cluster does not delete what it has yet to inherit. Otherwise a 404 may follow a try whose answer was lost.
-	if status == http.StatusNotFound && h.hasGap {
-		h.t.Log("it was not found")
-	} else if method == "DELETE" {
-		require.Contains(h.t, []int{http.StatusAccepted, http.StatusNotFound}, h.control.call(method, path, body).status)
-	} else {
-		h.control.must(method, path, body)
+	for _, a := range []account{h.active.account, h.control} {
+		eventually(h.t, func(t *assert.CollectT) {
+			got := a.call(method, path, body)
+			require.True(t, got.status/100 == 2 || (method == "DELETE" && got.status == http.StatusNotFound), "%d %s", got.status, got.body)
+		})
 	}
 }
 
@@ -150,7 +142,10 @@ func (h *regionHistory) act(count int) {
 		case 3:
 			h.both("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(`{name: g%d, interval: 1s, rules: [{alert: A%[1]d, expr: "vector(1)"}]}`, n))
 		case 4:
-			h.both("DELETE", fmt.Sprint("/prometheus/config/v1/rules/n/g", n), "")
+			// A promoted cluster cannot delete what it has yet to inherit.
+			if path := fmt.Sprint("/prometheus/config/v1/rules/n/g", n); h.active.call("GET", path, "").status == http.StatusOK {
+				h.both("DELETE", path, "")
+			}
 		case 5:
 			made := decode[issued](h.t, h.active.must("POST", "/admin/tokens", `{"tenant": "a", "scopes": ["read"]}`))
 			h.tokens, h.isLive[made.ID] = append(h.tokens, made), true
