@@ -26,6 +26,8 @@ const (
 	// tenantsPerJob is how many share one reading. Those that may take long share it with fewer.
 	tenantsPerQuickJob, tenantsPerSlowJob = 256, 16
 	longestBackoff                        = 30 * time.Second
+	// aloneAfter is the backoff from which a tenant is copied by itself. A cut fails all of them once or twice.
+	aloneAfter = 2 * roundEvery
 )
 
 // A backlog is what one tenant lacks. Only the share's rounds use it.
@@ -202,7 +204,7 @@ func (s *share) startJobs(ctx context.Context, r *round) {
 		}
 		for p, since := range b.owed {
 			in := batch{from: p, lane: quickLane}
-			if b.copies.err != nil || b.taps.err != nil {
+			if b.copies.wait >= aloneAfter || b.taps.err != nil {
 				in.lane, in.alone = slowLane, id
 			} else if since == 0 {
 				in.lane = slowLane

@@ -66,7 +66,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		link := f.cfg.Catalog.Link()
 		for i, r := range runs {
 			isMine := isOpen && link != nil && f.leads(i)
-			if r != nil && (!isMine || r.isOver.Load() || r.link.Cluster != link.Cluster || r.link.URL != link.URL || r.link.Token != link.Token) {
+			if r != nil && (!isMine || r.isOver.Load() || r.peer != link.Cluster) {
 				r.stop()
 				runs[i] = nil
 			}
@@ -85,7 +85,7 @@ func (f *Follower) leads(share int) bool {
 
 // A run is the work on one share. It is over once the catalog has a later catalog.Run, or cluster version 12 needs one.
 type run struct {
-	link   catalog.Link
+	peer   uint64
 	stop   func()
 	isOver atomic.Bool
 }
@@ -93,7 +93,7 @@ type run struct {
 func (f *Follower) start(ctx context.Context, number int, link *catalog.Link) *run {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	r := &run{link: *link, stop: func() {
+	r := &run{peer: link.Cluster, stop: func() {
 		cancel()
 		tasks.Wait()
 	}}
@@ -104,7 +104,7 @@ func (f *Follower) start(ctx context.Context, number int, link *catalog.Link) *r
 		if err != nil {
 			return
 		}
-		from := &peer{Follower: f, id: link.Cluster, cluster: f.clientOf(link.URL, link.Token), run: began}
+		from := &peer{Follower: f, id: link.Cluster, run: began}
 		s := newShare(from, number)
 		tasks.Go(func() { s.copyRounds(ctx) })
 		tasks.Go(func() { s.watchLosses(ctx) })
@@ -122,8 +122,7 @@ func (f *Follower) clientOf(url, token string) client.Cluster {
 // A peer is the cluster at the other end of the link.
 type peer struct {
 	*Follower
-	id      uint64
-	cluster client.Cluster
+	id uint64
 	// run is nil before cluster version 12.
 	run *catalog.Run
 }
@@ -136,8 +135,13 @@ func (p *peer) ask(ctx context.Context, path string, patience time.Duration, req
 	if err != nil {
 		return nil, err
 	}
+	// The address and the token may change during a run, which keeps its place in the taps.
+	link := p.cfg.Catalog.Link()
+	if link == nil || link.Cluster != p.id {
+		return nil, errGone
+	}
 	r, err := client.UnlessStalled(ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
-		return p.cluster.Open(ctx, http.MethodPost, path, body)
+		return p.clientOf(link.URL, link.Token).Open(ctx, http.MethodPost, path, body)
 	})
 	if err != nil {
 		return nil, err

@@ -26,10 +26,21 @@ func (f *Follower) setLink(ctx context.Context, link catalog.Link, hello Hello) 
 	asking, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
 	asAdmin, name := f.clientOf(link.URL, link.Token), fmt.Sprintf("standby %016x", uint64(c.Cluster().ID))
+	var former *catalog.Token
+	if old := c.Link(); old != nil && old.Cluster == link.Cluster {
+		link.Token = old.Token
+		if hello, err := f.greet(asking, link); err == nil && hello.Caller != nil && hello.Caller.Name == name {
+			former = hello.Caller
+		}
+	}
+	if former != nil && former.MadeBy == given.ID {
+		return c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	}
 	grant := map[string]any{"name": name, "scopes": []string{standbyScope}}
 	if given.ExpiresAt != 0 {
 		// The margin is for the two clusters' clocks.
-		grant["expires_in"] = fmt.Sprintf("%ds", int64(max(time.UnixMilli(given.ExpiresAt).Sub(f.cfg.Clock.Now())-time.Minute, time.Second).Seconds()))
+		life := time.UnixMilli(given.ExpiresAt).Sub(f.cfg.Clock.Now()) - time.Minute
+		grant["expires_in"] = fmt.Sprintf("%ds", max(life/time.Second, 1))
 	}
 	var issued struct {
 		Token string `json:"token"`
@@ -37,15 +48,10 @@ func (f *Follower) setLink(ctx context.Context, link catalog.Link, hello Hello) 
 	if err := asAdmin.Call(asking, http.MethodPost, tokensPath, grant, &issued); err != nil {
 		return refusef("%s has not given this cluster a token of its own: %s", link.URL, explain(err))
 	}
-	former := c.Link()
 	link.Token = issued.Token
-	if err := c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link}); err != nil || former == nil {
-		return err
+	err := c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	if err == nil && former != nil {
+		_, _ = asAdmin.Send(asking, http.MethodDelete, tokensPath+"/"+former.ID, nil) // If this fails, it stays in the list, under its name.
 	}
-	// The former token has no more use. If this fails, it stays in the other cluster's list, under its name.
-	link.Token = former.Token
-	if hello, err := f.greet(asking, link); err == nil && hello.Caller != nil && hello.Caller.Name == name {
-		_, _ = asAdmin.Send(asking, http.MethodDelete, tokensPath+"/"+hello.Caller.ID, nil)
-	}
-	return nil
+	return err
 }

@@ -26,12 +26,12 @@ func (cfg *Config) copyBytes() int {
 }
 
 // takeMemory waits until a pool has so many bytes. It asks for no more than the pool can give, so that what cannot be cut smaller gets its turn.
-func takeMemory(ctx context.Context, pool *budget.Pool, by budget.Holder, bytes int64) (give func(), _ error) {
+func takeMemory(ctx context.Context, pool *budget.Pool, by budget.Holder, bytes int64) (taken int64, give func(), _ error) {
 	for {
 		if n := min(bytes, max(pool.MostNow()/2, leastPageBytes)); pool.Take(by, n) {
-			return func() { pool.Give(by, n) }, nil
+			return n, func() { pool.Give(by, n) }, nil
 		} else if !clock.Sleep(ctx, memoryPoll) {
-			return nil, fmt.Errorf("the node has no memory for copying just now: %w", ctx.Err())
+			return 0, nil, fmt.Errorf("the node has no memory for copying just now: %w", ctx.Err())
 		}
 	}
 }

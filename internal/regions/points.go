@@ -65,7 +65,7 @@ func (to *target) store(ctx context.Context, page []byte) error {
 	size, _ := s2.DecodedLen(page) // decodePage says what is wrong.
 	waiting, cancel := context.WithTimeout(ctx, copyTimeout/2)
 	defer cancel()
-	give, err := takeMemory(waiting, to.cfg.Memory.Writes, budget.Holder{Tenant: memoryHolder, Backfill: !to.isLive}, int64(size)*bytesPerPageByte)
+	_, give, err := takeMemory(waiting, to.cfg.Memory.Writes, budget.Holder{Tenant: memoryHolder, Backfill: !to.isLive}, int64(size)*bytesPerPageByte)
 	if err != nil {
 		return err
 	}

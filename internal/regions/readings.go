@@ -199,11 +199,13 @@ func (s *Source) readSlice(ctx context.Context, sel shard.Selection, part slice,
 	const pagesAtOnce = 3 // One is being filled, and the last is there as it is compressed and as it is sent.
 	waiting, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	give, err := takeMemory(waiting, s.cfg.Memory.Queries, budget.Holder{Tenant: sel.Tenant, Backfill: true}, bytes+pagesAtOnce*int64(to.room))
+	forPages := pagesAtOnce * int64(to.room)
+	taken, give, err := takeMemory(waiting, s.cfg.Memory.Queries, budget.Holder{Tenant: sel.Tenant, Backfill: true}, bytes+forPages)
 	if err != nil {
 		return err
 	}
 	defer give()
+	bytes = max(taken-forPages, smallSelection) // A node that is nearly full gives less.
 	labelBytes := bytes / 2
 	sel.MaxSeries = int(bytes / 2 / bytesPerSeries)
 	sel.Reserve = func(n int) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
@@ -94,9 +96,7 @@ func newShare(from *peer, number int) *share {
 func (s *share) copyRounds(ctx context.Context) {
 	defer s.jobs.wait()
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
-		mending := s.mendLosses(ctx)
 		began, r := s.cfg.Clock.Mono(), s.nextRound()
-		r.note(mending)
 		if pause = roundEvery; !r.request.All && len(r.request.Tenants) == 0 {
 			continue
 		}
@@ -137,7 +137,7 @@ func (s *share) nextRound() *round {
 		s.lastDeletion, s.commonSum = last, 0
 	}
 	r.tenants, r.request.Common = s.copies(&r.request.scope), s.commonSum
-	maps.DeleteFunc(s.tenants, func(id string, f *followed) bool { return !r.request.has(id) || !f.isOf(c.Tenant(id)) })
+	s.forgetReplaced(r)
 	for id, t := range r.tenants {
 		r.request.Known[id] = known{Generation: t.Region.Generation, Born: t.Region.Born}
 	}
@@ -158,6 +158,11 @@ func (s *share) nextRound() *round {
 	return r
 }
 
+// forgetReplaced has the tenants asked for again that are no longer the ones whose documents are known.
+func (s *share) forgetReplaced(r *round) {
+	maps.DeleteFunc(s.tenants, func(id string, f *followed) bool { return !r.request.has(id) || !f.isOf(s.cfg.Catalog.Tenant(id)) })
+}
+
 // copies returns the tenants of a scope that are copies of the peer's.
 func (s *share) copies(of *scope) map[string]*tenant.Tenant {
 	all := map[string]*tenant.Tenant{}
@@ -171,9 +176,15 @@ func (p *peer) isCopy(t *tenant.Tenant) bool { return t.Region.Standby && t.Regi
 
 func (s *share) play(ctx context.Context, r *round) error {
 	messages, err := s.ask(ctx, RoundPath, answerPatience, &r.request, &r.answer)
-	if err != nil {
+	if client.StatusOf(err) == http.StatusUnauthorized {
+		return errors.New("this cluster's token is refused: it has expired, or been revoked or lost, or another cluster answers at that address; " +
+			"run `tidemark follow` again")
+	} else if err != nil {
 		return fmt.Errorf("the cluster that is followed does not answer: %s", explain(err))
 	}
+	// This waits for an answer, since a copy that is to be promoted instead must keep its times.
+	r.note(s.mendLosses(ctx))
+	s.forgetReplaced(r)
 	// The cursors stay, so that no point is passed over for lack of its tenant's document.
 	if s.mirror(ctx, r); r.answer.More {
 		return nil

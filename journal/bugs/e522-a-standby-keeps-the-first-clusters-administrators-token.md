@@ -17,7 +17,7 @@ The routes that a standby asks needed the scope `admin`, so the link kept the to
 
 ## The fix
 
-`follow` has the first cluster make a token with the scope `standby`, which reaches only the four routes under `/admin/regions/`, and keeps that. It revokes the one that it replaces. The price is that a first cluster which is recovered has to confirm that token, or has lost it, where `--admin-token` went on working. A link from before version 12 keeps its token until `follow` is run again.
+`follow` has the first cluster make a token with the scope `standby`, which reaches only the four routes under `/admin/regions/`, and keeps that. It keeps one that the same administrator has made before, and revokes one that it replaces. The price is that a first cluster which is recovered has to confirm that token, or has lost it, where `--admin-token` went on working. A link from before version 12 keeps its token until `follow` is run again.
 
 ## The tests
 

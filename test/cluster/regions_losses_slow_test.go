@@ -239,8 +239,8 @@ func TestAStandbyKeepsNoAdministratorsToken(t *testing.T) {
 	standby := startRegion(t, 1, 2)
 	r := linkRegions(t, startRegion(t, 1, 2), standby)
 	admin := decode[issued](t, r.old.must("POST", "/admin/tokens", `{"scopes": ["admin"], "expires_in": "1d"}`))
-	for range 2 {
-		r.nextShell.run(t, "follow --from-token "+admin.Token+" --from "+r.old.url, 0)
+	for _, token := range []string{adminToken, admin.Token, admin.Token} {
+		r.nextShell.run(t, "follow --from-token "+token+" --from "+r.old.url, 0)
 		r.next.awaitCopied()
 	}
 	require.Equal(t, 1, strings.Count(r.old.must("GET", "/admin/tokens", "").body, `"scopes":["standby"]`))

@@ -12,10 +12,17 @@ type BeginDeletion struct {
 	OfCopy bool `json:"of_copy,omitempty"`
 }
 
-// BeginDeletion makes that change, and returns the tenant.Tenant.Epoch in which the partitions may take the deletion.
-func (c *Catalog) BeginDeletion(ctx context.Context, begin BeginDeletion) (epoch uint64, err error) {
+// DeletionEpochs has the tenant.Tenant.Epoch in which a deletion began, and the least that the partitions are to take from then on.
+// That is 0 for a tenant that has never had another in a second cluster.
+type DeletionEpochs struct {
+	Own   uint64 `json:"own,omitempty"`
+	Least uint64 `json:"least,omitempty"`
+}
+
+// BeginDeletion makes that change.
+func (c *Catalog) BeginDeletion(ctx context.Context, begin BeginDeletion) (epochs DeletionEpochs, err error) {
 	if err := c.Apply(ctx, Change{BeginDeletion: &begin}); err != nil {
-		return 0, err
+		return epochs, err
 	}
 	// This copy may have gone on since, and must not lend the deletion a later epoch unless it would still begin in that.
 	err = read(c, func(s *state) error {
@@ -23,10 +30,10 @@ func (c *Catalog) BeginDeletion(ctx context.Context, begin BeginDeletion) (epoch
 		if t == nil {
 			return nil
 		}
-		epoch = t.Epoch()
+		epochs = DeletionEpochs{t.Epoch(), t.Region.Epoch}
 		return s.checkDeleter(begin, t.Region)
 	})
-	return epoch, err
+	return epochs, err
 }
 
 func (s *state) beginDeletion(c BeginDeletion) error {

@@ -86,8 +86,8 @@ type request struct {
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
 	// Generation is that of the tenant whose Series are meant.
 	Generation *uint64 `json:"generation,omitempty"`
-	// Epoch is that tenant's, which is 0 before cluster version 12.
-	Epoch uint64 `json:"epoch,omitempty"`
+	// Epochs are 0 before cluster version 12.
+	Epochs catalog.DeletionEpochs `json:"epochs,omitzero"`
 }
 
 // timeout allows for the wait of a deletion of series behind slow writes.
@@ -144,9 +144,9 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 		return err
 	}
 	if r.Generation != nil {
-		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation, Epoch: &r.Epoch})
+		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation, Epoch: &r.Epochs.Own})
 		// A write of an earlier epoch could bring the points back.
-		if err := replica.RaiseEpochs(ctx, partition.LeastEpoch{Tenant: d.Tenant, Generation: *r.Generation, Epoch: r.Epoch}); err != nil {
+		if err := replica.RaiseEpochs(ctx, partition.LeastEpoch{Tenant: d.Tenant, Generation: *r.Generation, Epoch: r.Epochs.Least}); err != nil {
 			return err
 		}
 	}
@@ -216,11 +216,11 @@ func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin cata
 		return err
 	}
 	begin.ID, begin.Tenant = d.ID, t.ID
-	epoch, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
+	epochs, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
 	if err != nil {
 		return err
 	}
-	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation, Epoch: epoch})
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation, Epochs: epochs})
 	if err == nil {
 		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)
