@@ -7,11 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
-	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -19,11 +16,10 @@ import (
 	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rules"
-	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// This file has how a standby follows the other cluster's catalog, and the deletions that are listed there.
+// This file has how a standby follows the other cluster's catalog.
 
 const (
 	changesAtOnce = 32
@@ -38,15 +34,16 @@ const (
 // followed is what a share remembers of a tenant's latest document, once the catalog has all of that.
 type followed struct {
 	document
-	// generation is the tenant's in this cluster, and isCopy says that it has one which follows. term is the tenant's here.
+	// generation is the tenant's in this cluster, and isCopy says that it has one which follows. term and mended are the tenant's here.
 	generation, term uint64
+	mended           int64
 	isCopy           bool
 	mapping          rulestate.Mapping
 	// deletingSince and deletedSince are when Deleting and Deleted were first seen as they are.
 	deletingSince, deletedSince time.Duration
 
-	// hasMissed says that the cursors may have gone on without the tenant, so that it must join again.
-	hasMissed bool
+	// backlog is passed on from document to document.
+	backlog *backlog
 	// adopted has the sum of the state that each of its partitions here has been given.
 	adopted map[model.Partition]uint64
 
@@ -57,12 +54,13 @@ type followed struct {
 
 // isOf reports whether the tenant here is still the one that it was made for.
 func (f *followed) isOf(t *tenant.Tenant, exists bool) bool {
-	return exists && t.Generation == f.generation && t.Region.Term == f.term && t.Region.Standby == f.isCopy
+	return exists && t.Generation == f.generation && t.Region.Term == f.term && t.Region.Standby == f.isCopy && t.Region.Mended == f.mended
 }
 
-// isDue reports whether the history or a deletion is waiting.
-func (f *followed) isDue(t *tenant.Tenant) bool {
-	return f.isCopy && (f.hasMissed || !t.Region.Current || t.Region.Repeated != f.Deleted.End)
+// isDue reports whether the tenant waits for a round that has all that was committed: to go on the taps, or to repeat a deletion.
+func (f *followed) isDue(t *tenant.Tenant, now time.Duration) bool {
+	b := f.backlog
+	return f.isCopy && ((!b.isOnTaps && b.taps.isDue(now)) || (t.Region.Repeated != f.Deleted.End && b.deletions.isDue(now) && !b.isDeleting))
 }
 
 // awaitsDeletion reports whether one is under way. Points that are written again meanwhile are gone for a moment when it is repeated.
@@ -79,6 +77,11 @@ func (f *followed) confirmed(t *tenant.Tenant, now time.Duration) tenant.Deletio
 
 // mirror brings the catalog up to a round's answer. A tenant for which that fails is forgotten, and so asked for again.
 func (s *share) mirror(ctx context.Context, r *round) {
+	if err := s.mirrorRevocations(ctx, r); err != nil {
+		r.note(err)
+	} else {
+		s.revokedSum = r.answer.RevokedSum
+	}
 	if r.answer.Common != nil {
 		err := s.mirrorCommon(ctx, r.answer.Common)
 		if r.note(err); err == nil {
@@ -122,10 +125,10 @@ func (s *share) remember(id string, f *followed) {
 	}
 	s.tenants[id], s.statesAt, f.deletingSince, f.deletedSince = f, 0, now, now
 	if old == nil {
-		f.hasMissed = true
+		f.backlog = &backlog{tappedTo: s.cfg.Catalog.Copied(id).AsOf, owed: map[model.Partition]int64{}}
 		return
 	}
-	if f.dashboardSum, f.hasMissed = old.dashboardSum, old.hasMissed; f.Deleting == old.Deleting {
+	if f.dashboardSum, f.backlog = old.dashboardSum, old.backlog; f.Deleting == old.Deleting {
 		f.deletingSince = old.deletingSince
 	}
 	if f.Deleted.End == old.Deleted.End {
@@ -133,12 +136,15 @@ func (s *share) remember(id string, f *followed) {
 	}
 }
 
-// deleteTenant first takes the pages away, which the other cluster has resolved.
+// mirrorRevocations must precede the documents. Those only take a token away, and leave no record of it.
+func (s *share) mirrorRevocations(ctx context.Context, r *round) error {
+	isCopy := func(id string) bool { return r.tenants[id] != nil }
+	return s.cfg.applyAll(ctx, s.cfg.Catalog.LackedRevocations(catalog.Revocations{Tokens: r.answer.Revoked}, isCopy))
+}
+
 func (s *share) deleteTenant(ctx context.Context, t *tenant.Tenant) error {
-	for _, p := range t.Layout.Partitions() {
-		if err := s.adopt(ctx, adoptRequest{Partition: p, Rules: map[string][]byte{t.ID: nil}}); err != nil {
-			return err
-		}
+	if err := s.dropPagesV11(ctx, t); err != nil {
+		return err
 	}
 	return s.change(ctx, catalog.RegionChange{Mirror: &catalog.Mirror{Delete: t.ID, Generation: t.Generation}})
 }
@@ -167,12 +173,16 @@ func (s *share) mirrorTenant(ctx context.Context, d *document) (*followed, error
 	switch {
 	case exists && !t.Region.Standby && t.Region.Peer == s.id:
 		// It has been promoted, and the other cluster has yet to yield.
-		return &followed{document: withoutTexts(*d), generation: t.Generation, term: t.Region.Term}, nil
+		return &followed{document: withoutTexts(*d), generation: t.Generation, term: t.Region.Term, mended: t.Region.Mended}, nil
 	case exists && !s.isCopy(t):
 		return nil, fmt.Errorf("it is not copied, since this cluster has a tenant of that name too; delete it at one of them")
+	case exists && d.GapAt != 0 && d.Term == t.Region.Term && catalog.HasBequest(t) && !d.Settings.AcceptsLoss(d.GapAt):
+		return nil, errors.New("it is copied once the other cluster has filled in its gap, and taken over the edits that are only here")
 	}
+	// A recovered catalog may have an older text than the copy. Only an edit from after the recovery replaces that.
+	recoveredAt := d.RecoveredAt
 	now := s.cfg.Clock.Now()
-	m := catalog.Mirror{Profile: &d.Profile, HasPager: d.Pager != nil, Sum: d.Sum ^ s.template, Repeated: d.Deleted.End, At: now.UnixMilli()}
+	m := catalog.Mirror{Profile: s.profileFor(d.Profile), HasPager: d.Pager != nil, Sum: d.Sum ^ s.template, Repeated: d.Deleted.End, At: now.UnixMilli()}
 	for _, g := range d.Groups {
 		m.Groups = append(m.Groups, [2]string{g.Namespace, g.Name})
 	}
@@ -181,14 +191,14 @@ func (s *share) mirrorTenant(ctx context.Context, d *document) (*followed, error
 			return nil, err
 		}
 	}
-	if here := c.Pager(d.Tenant); d.Pager != nil && (here == nil || !bytes.Equal(here.Config, d.Pager.Config)) {
+	if here := c.Pager(d.Tenant); d.Pager != nil && (here == nil || (!bytes.Equal(here.Config, d.Pager.Config) && d.Pager.UpdatedAt >= recoveredAt)) {
 		if err := s.change(ctx, catalog.RegionChange{Mirror: &catalog.Mirror{Pager: d.Pager}}); err != nil {
 			return nil, fmt.Errorf("its pager: %w", err)
 		}
 	}
 	here := groupsByName(c.RuleGroups(d.Tenant))
 	for _, g := range d.Groups {
-		if own := here[[2]string{g.Namespace, g.Name}]; own != nil && own.YAML.Equal(g.YAML) {
+		if own := here[[2]string{g.Namespace, g.Name}]; own != nil && (own.YAML.Equal(g.YAML) || g.UpdatedAt < recoveredAt) {
 			continue
 		}
 		if err := s.change(ctx, catalog.RegionChange{Mirror: &catalog.Mirror{Group: copyOf(*g, now)}}); err != nil {
@@ -216,7 +226,7 @@ func groupsByName(groups []*catalog.RuleGroup) map[[2]string]*catalog.RuleGroup 
 }
 
 func withoutTexts(d document) document {
-	d.Groups, d.Pager, d.Profile = nil, nil, catalog.Profile{Tenant: d.Tenant, Record: catalog.TenantRecord{Generation: d.Record.Generation}}
+	d.Groups, d.Pager, d.Profile = nil, nil, catalog.Profile{Tenant: d.Tenant, Record: catalog.TenantRecord{Generation: d.Record.Generation}, Born: d.Born}
 	return d
 }
 
@@ -226,7 +236,8 @@ func (s *share) followedOf(d *document) (*followed, error) {
 	if !exists || !s.isCopy(t) {
 		return nil, errGone
 	}
-	f := &followed{document: withoutTexts(*d), generation: t.Generation, term: t.Region.Term, isCopy: true, adopted: map[model.Partition]uint64{}}
+	f := &followed{document: withoutTexts(*d), generation: t.Generation, term: t.Region.Term, mended: t.Region.Mended, isCopy: true}
+	f.adopted = map[model.Partition]uint64{}
 	f.mapping = rulestate.Mapping{Groups: map[uint64]rulestate.Place{}, First: t.Layout.First()}
 	f.mapping.IsDoubted = func(d rulestate.Delivery) bool { return notify.MayBeLostWithCluster(d, s.cfg.Clock.Now().UnixMilli()) }
 	here := groupsByName(c.RuleGroups(t.ID))
@@ -239,95 +250,4 @@ func (s *share) followedOf(d *document) (*followed, error) {
 		f.mapping.Destinations = map[uint64]uint64{notify.PagerID(d.Pager.Created): notify.PagerID(own.Created)}
 	}
 	return f, nil
-}
-
-// repeatDeletions takes those that had ended before the round's request. No tap then has a point left that they have deleted.
-func (s *share) repeatDeletions(ctx context.Context, r *round) {
-	var all errgroup.Group
-	all.SetLimit(copiesAtOnce)
-	for id, f := range r.due {
-		if t := r.tenants[id]; t != nil && t.Region.Repeated != f.Deleted.End && s.tenants[id] != nil && r.hasWhole(s.tenants[id].Partitions) {
-			all.Go(func() error {
-				if err := s.repeat(ctx, t, f, s.tenants[id].Partitions); err != nil {
-					r.note(fmt.Errorf("a deletion of tenant %s: %w", id, err))
-				}
-				return nil
-			})
-		}
-	}
-	_ = all.Wait() // None fails.
-}
-
-// repeat deletes in every partition at once, and so also what has been written again since. That is then copied anew.
-func (s *share) repeat(ctx context.Context, t *tenant.Tenant, f *followed, partitions []model.Partition) error {
-	// The caller keeps a deletion from reaching a later tenant of the name.
-	ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation, Catalog: s.cfg.Catalog})
-	lacking, isInLog := f.Deleted.After(t.Region.Repeated)
-	if !isInLog && t.Region.Repeated.Predates(f.Deleted) && !t.Region.Repeated.Forked {
-		return s.startAgain(ctx, t, f)
-	} else if !isInLog {
-		return s.stopAtFork(ctx, t)
-	}
-	var again []wanted
-	for _, kept := range lacking {
-		d, err := shard.DecodeDeletion(kept.Series)
-		if err != nil {
-			return err
-		}
-		if err := s.delete(ctx, t.ID, *d); err != nil {
-			return err
-		}
-		again = append(again, wanted{Tenant: t.ID, Generation: t.Region.Generation, Deletion: kept.Series})
-	}
-	wants := map[model.Partition][]wanted{}
-	for _, p := range partitions {
-		wants[p] = again
-	}
-	if failed := s.copyAll(ctx, wants, map[string]*tenant.Tenant{t.ID: t}); len(failed) > 0 {
-		return failed[slices.Min(slices.Collect(maps.Keys(failed)))]
-	}
-	return s.setRepeated(ctx, t.ID, f.Deleted.End)
-}
-
-func (s *share) setRepeated(ctx context.Context, id string, mark tenant.DeletionMark) error {
-	return s.change(ctx, catalog.RegionChange{Repeated: map[string]tenant.DeletionMark{id: mark}})
-}
-
-// stopAtFork has the catalog remember the fork, or the tenant would be emptied once the other's log no longer shows it.
-func (s *share) stopAtFork(ctx context.Context, t *tenant.Tenant) error {
-	if mark := t.Region.Repeated; !mark.Forked {
-		mark.Forked = true
-		if err := s.setRepeated(ctx, t.ID, mark); err != nil {
-			return err
-		}
-	}
-	return errors.New("the other cluster has gone back to before it, and may lack points that are only here; " +
-		"promote the tenant here, or delete it here to have it copied again")
-}
-
-// startAgain is for a tenant whose deletions are not all known. Its answers are marked before it loses any point.
-func (s *share) startAgain(ctx context.Context, t *tenant.Tenant, f *followed) error {
-	if at := t.Region.PeerGapAt; at != 0 && !t.Settings.AcceptsLoss(at) {
-		return errors.New("it is copied once the other cluster has filled in its gap, whose points may be only here")
-	}
-	s.cfg.Logger.Warn("a tenant is copied again from the beginning, since its deletions here and in the other cluster cannot be compared", "tenant", t.ID)
-	if err := s.change(ctx, catalog.RegionChange{Restart: t.ID}); err != nil {
-		return err
-	}
-	if err := s.cfg.Catalog.OutlastLeases(ctx); err != nil {
-		return err
-	}
-	everything := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricName, "")}}
-	if err := s.delete(ctx, t.ID, shard.Deletion{Selectors: everything, MinT: math.MinInt64, MaxT: math.MaxInt64}); err != nil {
-		return err
-	}
-	return s.setRepeated(ctx, t.ID, f.Deleted.End)
-}
-
-func (s *share) delete(ctx context.Context, id string, d shard.Deletion) error {
-	if !s.cfg.Catalog.IsStandby(id) {
-		return errGone
-	}
-	d.Tenant = id
-	return s.cfg.Delete(ctx, d)
 }
