@@ -27,6 +27,15 @@ func (r *restore) noteRecovery(users []*tenant.Tenant, at int64) {
 	})
 }
 
+// noteLacking is for tenants of which some points have been left out.
+func (r *restore) noteLacking(tenants ...*tenant.Tenant) {
+	r.note(func() {
+		for _, t := range tenants {
+			r.lacksPoints[t.ID] = true
+		}
+	})
+}
+
 func (r *restore) isSameCluster() bool {
 	return r.here.InitialCluster.Cluster.ID == r.Catalog.InitialCluster.Cluster.ID
 }
@@ -35,12 +44,21 @@ func (r *restore) isSameCluster() bool {
 // all partitions.
 func (r *restore) restoreMark(ctx context.Context, t *tenant.Tenant) error {
 	at := t.Settings.RestoredLossAt * 1000
+	var ownLoss int64 // The source cannot have accepted it.
 	// A cluster remembers its own losses.
 	if !r.isSameCluster() {
-		r.note(func() { at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), t.Region.LostAt, r.unsealedUntil) })
+		r.note(func() {
+			if ownLoss = r.unsealedUntil; r.lacksPoints[t.ID] {
+				ownLoss = max(ownLoss, r.Began.UnixMilli())
+			}
+			at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), t.Region.LostAt, ownLoss)
+		})
+		if gap, ok := t.GapSinceBackup(); ok && !t.Settings.AcceptsLoss(gap.At) {
+			at = max(at, min(gap.To, r.Began.UnixMilli()))
+		}
 	}
 	accepted := r.acceptedUntil(t.Settings.LossAcceptedUntil)
-	if isAccepted := at/1000 <= accepted && at != r.unsealedUntil; isAccepted || at == 0 {
+	if isAccepted := at/1000 <= accepted && ownLoss == 0; isAccepted || at == 0 {
 		return nil
 	}
 	var here settingsHere

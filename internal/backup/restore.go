@@ -119,7 +119,11 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 			return nil
 		}
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
-		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
+		err := r.replayFile(ctx, from, p, users)
+		if err != nil {
+			r.noteLacking(users...)
+		}
+		return r.goOn(err, "%s", r.fileName(p))
 	}
 	return r.run(ctx, len(m.Archives), progress)
 }
@@ -356,6 +360,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	if r.Tenant != "" {
 		r.noteRecovery(users, a.RecoveredAt)
 		for _, name := range a.Lost {
+			r.noteLacking(users...)
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
 		}
 		if err := r.saveDashboards(ctx, users[0], a.Dashboards, func(string) int64 { return r.Began.UnixMilli() }); err != nil {
@@ -397,8 +402,8 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 			return err
 		}
 		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
-		if len(replica.lostOf(t)) > 0 {
-			r.note(func() { r.lacksPoints[t.ID] = true })
+		if len(replica.lostOf(t)) > 0 || err != nil {
+			r.noteLacking(t)
 		}
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err

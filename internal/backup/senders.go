@@ -16,18 +16,25 @@ const sendersAtOnce = 1000
 // admitSenders gives the cluster the backup's revocations and tokens, and has it await the senders of its new tenants. It
 // must follow the tenants' settings, which name the senders' series, and precede the points, which can take hours.
 func (r *restore) admitSenders(ctx context.Context) error {
-	var awaited []string
+	var awaited, marked []string
 	isRestored := map[string]bool{"": r.withTemplate}
 	for _, t := range r.tenants {
 		isRestored[t.ID] = true
-		if !r.lineages[t.ID].isSame && len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0 {
+		switch {
+		case r.lineages[t.ID].isSame:
+		case len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0:
 			awaited = append(awaited, t.ID)
+		case !r.isSameCluster() && !r.here.Versions.Current.WritesV11():
+			marked = append(marked, t.ID)
 		}
 	}
 	revoked, tokens := r.revocationsToAdopt(isRestored), r.tokensToAdopt(isRestored)
 	var changes []catalog.AdoptSenders
 	for some := range slices.Chunk(awaited, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
+	}
+	for some := range slices.Chunk(marked, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Mark: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})

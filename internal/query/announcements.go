@@ -26,6 +26,7 @@ func (r *read) readHosts(ctx context.Context, keys []string, minT, maxT int64) (
 	}
 	from, to := min(minT, minT-hosttags.Reach), max(maxT, maxT+hosttags.Reach)
 	r.confirmRetention(ctx, from)
+	r.noteLosses(from, to) // A host whose announcement is lost would have its former tags.
 	t := r.tenant
 	key := hosttags.Key{Tenant: t.ID, Generation: t.Generation, Revision: t.Revision, ShardSize: t.Layout.ShardSize()}
 	if kept := r.histories.Get(key); kept != nil && kept.From <= from && kept.Until < to {

@@ -151,7 +151,7 @@ func (r *read) confineToStoredLabels(tasks []scan.Task, keys tenant.TagKeys) (na
 	}
 	names = tenant.NamesIn(r.options.Filter.parts...)
 	if err := keys.Check(names); err != nil {
-		r.coverage.Notice = fmt.Sprintf("the token's selector, or a filter, leaves out the series whose stored labels do not match it: %v", err)
+		r.addNotice(fmt.Sprintf("the token's selector, or a filter, leaves out the series whose stored labels do not match it: %v", err))
 	}
 	return names
 }

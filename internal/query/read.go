@@ -226,13 +226,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	r.noteCopiedWatermark()
 	for i := range tasks {
 		r.selectors = append(r.selectors, tasks[i].Matchers)
-		if r.tenant != nil {
-			r.confirmRetention(ctx, tasks[i].MinT)
-			r.noteExpiry(tasks[i].MinT)
-			r.noteSelection(&tasks[i])
-		}
-		r.noteLosses(&tasks[i])
-		r.noteUncopied(&tasks[i])
+		r.noteRange(ctx, &tasks[i])
 	}
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), make([][][]byte, len(tasks)), nil

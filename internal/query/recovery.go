@@ -27,9 +27,9 @@ type loss struct {
 func (l loss) newest() int64 { return cmp.Or(l.To, l.At+scan.FurthestAhead.Milliseconds()) }
 
 // noteLosses must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
-func (r *read) noteLosses(task *scan.Task) {
+func (r *read) noteLosses(minT, maxT int64) {
 	note := func(l loss) {
-		if task.MinT <= l.newest() && (l.To == 0 || l.From <= task.MaxT) && !slices.Contains(r.losses, l) {
+		if minT <= l.newest() && (l.To == 0 || l.From <= maxT) && !slices.Contains(r.losses, l) {
 			r.losses = append(r.losses, l)
 		}
 	}
@@ -46,6 +46,9 @@ func (r *read) noteLosses(task *scan.Task) {
 	// The setting is rounded down.
 	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt, now.Region.LostAt/1000, now.Region.PeerGapAt/1000); seconds != 0 {
 		note(loss{tenant.Loss{At: seconds*1000 + 999}, true})
+	}
+	if gap, ok := now.GapSinceBackup(); ok {
+		note(loss{gap, true})
 	}
 	for _, l := range now.Losses {
 		note(loss{Loss: l})

@@ -1,7 +1,8 @@
 package query
 
 import (
-	"cmp"
+	"context"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -9,11 +10,30 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
+// noteRange adds to the coverage all that the catalog says may be missing from a task's range. It is for every range that
+// an answer rests on, whether its points are read now or were read for a cache.
+func (r *read) noteRange(ctx context.Context, t *scan.Task) {
+	if r.tenant != nil {
+		r.confirmRetention(ctx, t.MinT)
+		r.noteExpiry(t.MinT)
+		r.noteSelection(t)
+	}
+	r.noteLosses(t.MinT, t.MaxT)
+	r.noteUncopied(t)
+}
+
+// addNotice keeps the notices that the read has already.
+func (r *read) addNotice(text string) {
+	if c := &r.coverage; !strings.Contains(c.Notice, text) {
+		c.Notice = strings.TrimPrefix(c.Notice+"; "+text, "; ")
+	}
+}
+
 // noteSelection marks a read if the tenant's own choices may have cut one of its tasks short.
 func (r *read) noteSelection(t *scan.Task) {
 	r.noteRejection(t)
 	if r.cfg.Selected != nil && !r.options.Background {
-		r.coverage.Notice = cmp.Or(r.cfg.Selected(r.tenant, t.Matchers, t.MinT), r.coverage.Notice)
+		r.addNotice(r.cfg.Selected(r.tenant, t.Matchers, t.MinT))
 	}
 }
 

@@ -114,8 +114,7 @@ func (r *read) evaluateNewest(ctx context.Context, key resultcache.Key, old *res
 		}
 		r.stats.ReusedSteps = reused.Count
 		for _, t := range tasksOf(p, reused, s.lookback) {
-			r.noteSelection(&t)
-			r.noteUncopied(&t)
+			r.noteRange(ctx, &t)
 		}
 		out.Rows, err = r.splice(ctx, old, g, reused.Count, out.Rows)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/regions"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -35,6 +36,9 @@ type ruleCatalog struct {
 
 func (c ruleCatalog) PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error {
 	if err := c.records.BeforeEdit(ctx, g.Tenant, g.Namespace, g.Name, &g); err != nil {
+		return err
+	}
+	if err := serieslimit.BeforeSaving(ctx, c.Catalog, &g); err != nil {
 		return err
 	}
 	return c.Catalog.PutRuleGroup(ctx, g, ifMatch)

@@ -31,3 +31,14 @@ func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
 	}
 	return until, areBack
 }
+
+// GapSinceBackup returns the span of which a restored tenant may lack points. Its source may have taken them from the
+// backup's watermark until the senders had come over.
+func (t *Tenant) GapSinceBackup() (_ Loss, exists bool) {
+	a := t.Awaiting
+	to := a.Since + t.Settings.Patience().Milliseconds()
+	if a.Back != 0 {
+		to = a.Back + t.Settings.RetryHorizon().Milliseconds()
+	}
+	return Loss{At: a.Since, From: a.MissingFrom - t.Settings.Lateness().Milliseconds(), To: to}, a.Since != 0 && !a.Promoted
+}

@@ -56,7 +56,8 @@ func TestANodeThatHasMissedARejectionMarksItsAnswers(t *testing.T) {
 
 func TestARemoteReadHasItsWarningsInHeaders(t *testing.T) {
 	t.Parallel()
-	m := team{t, start(t, 1).Nodes[0].URL, "default"}
+	n := start(t, 1).Nodes[0]
+	m := team{t, n.URL, "default"}
 	m.must("POST", "/api/v2/write", "orders,code=200 total=1")
 	rejectAnOrder(t, m)
 	warnings := func(metric string, from time.Time) string {
@@ -74,6 +75,22 @@ func TestARemoteReadHasItsWarningsInHeaders(t *testing.T) {
 	require.Contains(t, warnings("orders_total", time.Now().Add(-time.Hour)), rejectedOrders)
 	require.Empty(t, warnings("other", time.Now().Add(-time.Hour)))
 	require.Contains(t, warnings("other", time.Now().AddDate(-20, 0, 0)), "expired:")
+	m.must("PUT", "/api/v1/settings", `{"retention_rules": [{"match": "brief", "hours": 1}]}`)
+	require.Contains(t, warnings("brief", time.Now().Add(-3*time.Hour)), "retention_rules")
+	shell{node: n}.run(t, "export --match brief --start 3h "+t.TempDir(), 0, "warning: expired:")
+}
+
+func TestARecorderThatIsSavedDuringARejectionDoesNotHideIt(t *testing.T) {
+	t.Parallel()
+	m := team{t, start(t, 1).Nodes[0].URL, "a"}
+	m.must("POST", "/api/v2/write", "orders,code=200 total=1")
+	rejectAnOrder(t, m)
+	// The reader comes first, and is reached only through the second group.
+	m.must("POST", "/prometheus/config/v1/rules/n", "{name: reader, rules: [{record: twice, expr: 2 * orders}]}")
+	m.must("POST", "/prometheus/config/v1/rules/n", "{name: g, rules: [{record: orders, expr: sum(orders_total)}]}")
+	for metric, warns := range map[string]bool{"orders": true, "twice": true, "other": false} {
+		require.Equal(t, warns, strings.Contains(m.must("GET", "/api/v1/query?query="+metric, "").body, rejectedOrders), metric)
+	}
 }
 
 func TestARestoredTenantStillWarnsOfItsRejectedSeries(t *testing.T) {

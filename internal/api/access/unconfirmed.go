@@ -94,8 +94,8 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	if change.People != nil && a.catalog.Versions().Current.WritesV11() {
-		rest.Fail(w, http.StatusConflict, "the revocations of people can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
+	if (change.People != nil || change.Mark != nil) && a.catalog.Versions().Current.WritesV11() {
+		rest.Fail(w, http.StatusConflict, "this can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
 		return
 	}
 	rest.Describe(r, "tokens", len(change.Tokens), "revoked", len(change.Revoked))

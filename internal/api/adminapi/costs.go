@@ -135,17 +135,19 @@ func (all *Costs) hoursOf(fromMs, toMs int64, now time.Time) (from, to usage.Hou
 }
 
 // add takes in every tenant, and gives each its share.
-func (all *Costs) add(tenants []*tenant.Tenant, used map[string]usage.Used) {
+func (all *Costs) add(tenants []*tenant.Tenant, used map[string]usage.Used, unreported usage.Unreported) {
 	warnings := map[string]bool{}
 	for _, t := range tenants {
 		u, answered := used[t.ID]
 		if !answered {
 			warnings["some partitions do not answer, so their tenants' numbers are too low; ask again"] = true
+		} else if unreported.Has(t) {
+			warnings["some nodes have not reported their latest work, so the numbers may be too low; ask again"] = true
 		} else if u.Short {
 			warnings["some tenants' hours have been kept only since the cluster's upgrade, so their numbers are too low"] = true
 		}
 		all.Tenants = append(all.Tenants, Cost{
-			Tenant: t.ID, ActiveSeries: u.PeakSeries, SeriesHours: u.SeriesHours, Counts: u.Counts, Complete: answered && !u.Short,
+			Tenant: t.ID, ActiveSeries: u.PeakSeries, SeriesHours: u.SeriesHours, Counts: u.Counts, Complete: answered && !u.Short && !unreported.Has(t),
 			PointsRead: u.PointsRead + u.RulePointsRead, ProcessorSeconds: float64(u.Microseconds+u.RuleMicroseconds) / 1e6,
 			RulePointsRead: u.RulePointsRead, RuleProcessorSeconds: float64(u.RuleMicroseconds) / 1e6,
 		})
@@ -210,7 +212,11 @@ func (s server) costsBetween(r *http.Request, fromMs, toMs int64, now time.Time)
 	if to > usage.HourOf(now.UnixMilli()) { // The present hour's last sample may be minutes old.
 		NoteSeries(s.meter, tenants, s.pollStatus(r.Context(), statuspoll.Request{AllTenants: true}).Groups())
 	}
-	all.add(tenants, s.meter.Between(r.Context(), tenants, from, to))
+	used, unreported := s.meter.Between(r.Context(), tenants, from, to)
+	if to <= usage.HourOf(now.UnixMilli()) {
+		unreported = usage.Unreported{} // Work counts for the hour in which it is reported.
+	}
+	all.add(tenants, used, unreported)
 	return all
 }
 

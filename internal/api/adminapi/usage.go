@@ -55,13 +55,13 @@ func wantsText(r *http.Request) bool {
 }
 
 func (s server) usageOf(ctx context.Context, tenants []*tenant.Tenant) []TenantUsage {
-	totals := s.meter.Totals(ctx, tenants)
+	totals, unreported := s.meter.Totals(ctx, tenants)
 	groups := s.pollUsage(ctx, tenants)
 	all := make([]TenantUsage, len(tenants))
 	for i, t := range tenants {
 		held, polled := groups.Usage(t)
 		counts, counted := totals[t.ID]
-		all[i] = TenantUsage{Tenant: t.ID, ActiveSeries: held.Series, StoredBytes: held.Bytes, Counts: counts, Complete: polled && counted}
+		all[i] = TenantUsage{Tenant: t.ID, ActiveSeries: held.Series, StoredBytes: held.Bytes, Counts: counts, Complete: polled && counted && !unreported.Has(t)}
 	}
 	return all
 }

@@ -75,9 +75,9 @@ func warnInHeaders(h http.Header, c *query.Coverage) {
 	if c.ExpiredUntil != 0 {
 		h.Add(name, expired(c.ExpiredUntil))
 	}
-	if c.Rejection != nil {
+	for _, text := range appendWarnings(nil, query.TenantWarnings{Notice: c.Notice, Rejection: c.Rejection}, "") {
 		// A metric's name may have bytes that a header may not.
-		quoted := strconv.QuoteToASCII(c.Rejection.Warning())
+		quoted := strconv.QuoteToASCII(text)
 		h.Add(name, quoted[1:len(quoted)-1])
 	}
 }

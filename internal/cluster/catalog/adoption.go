@@ -23,6 +23,8 @@ type AdoptSenders struct {
 	Await       []string `json:"await,omitempty"`
 	MissingFrom int64    `json:"missing_from,omitempty"`
 	At          int64    `json:"at,omitempty"`
+	// Mark, from cluster version 12, has the tenants that only get the mark on their answers, and wait for nobody.
+	Mark []string `json:"mark,omitempty"`
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
@@ -36,6 +38,11 @@ func (s *state) adoptSenders(c AdoptSenders) {
 	s.noteAwaiting(c.Await, func(a *tenant.Awaiting) {
 		if a.Since == 0 {
 			a.MissingFrom, a.Since = min(c.MissingFrom, c.At), c.At
+		}
+	})
+	s.noteAwaiting(c.Mark, func(a *tenant.Awaiting) {
+		if a.Since == 0 {
+			a.MissingFrom, a.Since, a.Released = min(c.MissingFrom, c.At), c.At, c.At
 		}
 	})
 	revoked := map[string]bool{}

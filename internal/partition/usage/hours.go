@@ -87,8 +87,8 @@ type Used struct {
 
 // Between has every node report, and then returns what the tenants have used from one hour until before another.
 // A tenant whose partition has no majority is left out.
-func (m *Meter) Between(ctx context.Context, tenants []*tenant.Tenant, from, to Hour) map[string]Used {
-	m.flushAllNodes(ctx)
+func (m *Meter) Between(ctx context.Context, tenants []*tenant.Tenant, from, to Hour) (_ map[string]Used, unreported Unreported) {
+	unreported = m.flushAllNodes(ctx)
 	all := map[string]Used{}
 	m.askAll(ctx, tenants, &usagepb.Range{From: uint64(from), To: uint64(to)}, func(ids []string, answer []byte) {
 		var totals usagepb.Totals
@@ -105,5 +105,5 @@ func (m *Meter) Between(ctx context.Context, tenants []*tenant.Tenant, from, to 
 			all[id] = found[id]
 		}
 	})
-	return all
+	return all, unreported
 }

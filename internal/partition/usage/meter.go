@@ -2,7 +2,9 @@ package usage
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,8 +80,7 @@ func NewMeter(cfg Config) *Meter {
 	m := &Meter{cfg: cfg, id: rand.Uint64(), pending: make([]pending, cfg.Partitions)}
 	remote.Handle(cfg.Client, methodPartition, m.servePartition)
 	cfg.Client.Network.Handle(methodFlush, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
-		m.Flush(ctx)
-		return nil, nil
+		return json.Marshal(m.Flush(ctx))
 	})
 	return m
 }
@@ -116,35 +117,42 @@ func (m *Meter) Run(ctx context.Context) error {
 	return nil
 }
 
-// Flush reports all that has been counted so far, to those partitions that answer in time.
-func (m *Meter) Flush(ctx context.Context) {
+// Flush reports all that has been counted so far, to those partitions that answer in time. It returns the others.
+func (m *Meter) Flush(ctx context.Context) (unreported []model.Partition) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var all errgroup.Group
 	all.SetLimit(maxConcurrentCalls)
+	reported := make([]bool, len(m.pending))
 	for p := range m.pending {
 		all.Go(func() error {
-			m.report(ctx, model.Partition(p))
+			reported[p] = m.report(ctx, model.Partition(p))
 			return nil
 		})
 	}
 	_ = all.Wait() // None fails.
+	for p, ok := range reported {
+		if !ok {
+			unreported = append(unreported, model.Partition(p))
+		}
+	}
+	return unreported
 }
 
 // report sends the report that is outstanding, if there is one, and then what has been counted since.
-func (m *Meter) report(ctx context.Context, partition model.Partition) {
+func (m *Meter) report(ctx context.Context, partition model.Partition) (done bool) {
 	p := &m.pending[partition]
 	for {
 		report, isNew := m.next(p)
 		if report == nil {
-			return
+			return true
 		}
 		if _, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(partition), Report: report}); !ok {
-			return
+			return false
 		}
 		p.acknowledge(report)
 		if isNew {
-			return
+			return true
 		}
 	}
 }
@@ -178,9 +186,9 @@ func (p *pending) acknowledge(report *usagepb.Report) {
 
 // Totals has every node report, and then returns the tenants' totals. A tenant whose partition has no majority is
 // left out.
-func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
-	m.flushAllNodes(ctx)
-	return m.Reported(ctx, tenants)
+func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) (_ map[string]Counts, unreported Unreported) {
+	unreported = m.flushAllNodes(ctx)
+	return m.Reported(ctx, tenants), unreported
 }
 
 // Reported is Totals without what the nodes have counted since their last reports, and so asks only the tenants' partitions.
@@ -220,15 +228,37 @@ func (m *Meter) askAll(ctx context.Context, tenants []*tenant.Tenant, hours *usa
 	_ = all.Wait() // None fails.
 }
 
-func (m *Meter) flushAllNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// Unreported says for which tenants some node may hold counts that it has yet to report.
+type Unreported struct {
+	ofAll      bool
+	partitions []model.Partition
+}
+
+// Has reports whether a tenant's figures may be too low.
+func (u Unreported) Has(t *tenant.Tenant) bool {
+	return u.ofAll || slices.Contains(u.partitions, t.Layout.First())
+}
+
+func (m *Meter) flushAllNodes(ctx context.Context) (u Unreported) {
+	// A node that waits for one partition must still have time to say which.
+	ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 	defer cancel()
+	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, node := range m.cfg.Nodes() {
-		// What a node fails to report now, it reports later.
-		all.Go(func() { _, _ = m.cfg.Client.Network.Call(ctx, node, rpc.Bulk, methodFlush, nil) })
+		all.Go(func() {
+			var partitions []model.Partition
+			answer, err := m.cfg.Client.Network.Call(ctx, node, rpc.Bulk, methodFlush, nil)
+			if len(answer) > 0 { // The last release says nothing.
+				err = json.Unmarshal(answer, &partitions)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			u.ofAll, u.partitions = u.ofAll || err != nil, append(u.partitions, partitions...)
+		})
 	}
 	all.Wait()
+	return u
 }
 
 func (m *Meter) ask(ctx context.Context, request *usagepb.Request) (answer []byte, ok bool) {

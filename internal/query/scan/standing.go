@@ -54,7 +54,7 @@ func (x *execution) standingKey(t *Task) (resultcache.Key, bool) {
 		!p.Aggregation.Reduces() || t.Tags != nil || t.DeferAbove > 0 || t.Split != (SplitSteps{}) {
 		return resultcache.Key{}, false
 	}
-	if need, _ := x.need(t); need != downsample.Raw || slices.ContainsFunc(p.Stages, func(s pipeline.Stage) bool { return s.Join != nil }) {
+	if need, _ := x.need(t); need != downsample.Raw || slices.ContainsFunc(p.Stages, pipeline.Stage.Regroups) {
 		return resultcache.Key{}, false
 	}
 	p.Grid.Start, p.Grid.Count = 0, 0

@@ -80,8 +80,13 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 		others.From = r.From
 		r = r.Union(others)
 	}
+	return withRecorded(r, g.Catalog.RuleGroups(t.ID))
+}
+
+// withRecorded adds to a rejection the metrics that some groups may record from its own.
+func withRecorded(r tenant.Rejection, groups []*catalog.RuleGroup) tenant.Rejection {
 	var flows []rules.Flow
-	for _, source := range g.Catalog.RuleGroups(t.ID) {
+	for _, source := range groups {
 		flow, err := rules.FlowOf(source.Flow.Bytes(), source.YAML.Bytes())
 		if err != nil {
 			// A group that cannot be parsed does not say what it records.
@@ -89,8 +94,30 @@ func (g *Register) widen(t *tenant.Tenant, r tenant.Rejection) tenant.Rejection 
 		}
 		flows = append(flows, flow)
 	}
-	r.Recorded = rules.RecordedFrom(flows, r.Metrics)
-	return r.Union(r)
+	wider := r
+	wider.Recorded = rules.RecordedFrom(flows, r.Metrics)
+	return r.Union(wider)
+}
+
+// BeforeSaving extends the rejections that last to what a group is about to record, or its records would hide them.
+func BeforeSaving(ctx context.Context, c Catalog, group *catalog.RuleGroup) error {
+	t, ok := c.Tenant(group.Tenant)
+	if !ok {
+		return nil
+	}
+	for i, r := range t.Rejections {
+		isSame := func(later tenant.Rejection) bool { return later.Covers(r) }
+		if r.OfAnyMetric() || r.Until < group.UpdatedAt-lease || slices.ContainsFunc(t.Rejections[i+1:], isSame) {
+			continue
+		}
+		if wider := withRecorded(r, append(slices.Clip(c.RuleGroups(t.ID)), group)); !slices.Equal(wider.Recorded, r.Recorded) || wider.OfAnyMetric() {
+			note := catalog.NoteRejection{Tenant: t.ID, Generation: t.Generation, Rejection: wider}
+			if err := c.Apply(ctx, catalog.Change{NoteRejection: &note}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // isStillChosen reports whether the tenant's settings can still reject some series of a rejection.
