@@ -23,6 +23,8 @@ import (
 
 // Restored says what a restore has sent, and what it could not.
 type Restored struct {
+	// Marked says that the answers about the time since the backup are marked.
+	Marked bool `json:"marked,omitempty"`
 	Tenants    int   `json:"tenants"`
 	RuleGroups int   `json:"rule_groups"`
 	Points     int64 `json:"points"`
@@ -41,6 +43,8 @@ type RestoreOptions struct {
 	Only []string
 	// Replace undoes the edits that are later than the backup.
 	Replace bool
+	// NoGap says that the source took no points after the backup began, so that answers about that time need no mark.
+	NoGap bool
 	// SettingsOnly stops before the points, once the senders have been let in.
 	SettingsOnly bool
 	// SecretsKey is the text of that which the secrets were encrypted with, if it is not the cluster's.

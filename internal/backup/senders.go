@@ -20,11 +20,11 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	isRestored := map[string]bool{"": r.withTemplate}
 	for _, t := range r.tenants {
 		isRestored[t.ID] = true
-		switch {
-		case r.lineages[t.ID].isSame:
-		case len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0:
+		if !r.lineages[t.ID].isSame && len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0 {
 			awaited = append(awaited, t.ID)
-		case !r.isSameCluster() && !r.here.Versions.Current.WritesV11():
+		}
+		// A cluster knows its own losses, and restoreMark has marked all that comes from a bucket.
+		if !r.isSameCluster() && r.unsealedUntil == 0 && !r.here.Versions.Current.WritesV11() {
 			marked = append(marked, t.ID)
 		}
 	}
@@ -34,7 +34,7 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(marked, sendersAtOnce) {
-		changes = append(changes, catalog.AdoptSenders{Mark: some, MissingFrom: r.Began.UnixMilli()})
+		changes = append(changes, catalog.AdoptSenders{Mark: some, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})
@@ -55,6 +55,7 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		}
 		if err == nil {
 			r.done.Tokens += len(change.Tokens)
+			r.done.Marked = r.done.Marked || (change.Mark != nil && !change.NoGap)
 		} else if err := r.goOn(err, "some tokens or revocations, or the wait for their senders"); err != nil {
 			return err
 		}

@@ -34,11 +34,13 @@ func backupCommand(c *invocation) *cobra.Command {
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
-	var fromBucket, replace bool
+	var fromBucket bool
+	var how backup.RestoreOptions
 	var o backup.BucketOptions
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
-		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, replace, o) })
-	cmd.Flags().BoolVar(&replace, "replace", false, "also undo the later edits of settings, rule groups, pagers, silences and dashboards")
+		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, how, o) })
+	cmd.Flags().BoolVar(&how.Replace, "replace", false, "also undo the later edits of settings, rule groups, pagers, silences and dashboards")
+	cmd.Flags().BoolVar(&how.NoGap, "no-gap", false, "the senders had stopped before the backup, so do not mark the answers about the time since")
 	c.bindSecretsKey(cmd)
 	cmd.Flags().BoolVar(&fromBucket, "from-bucket", false, "PLACE is no backup, but the --bucket of a cluster that has been lost")
 	cmd.Flags().StringVar(&o.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
@@ -139,8 +141,9 @@ func (c *invocation) runRestore(place string, fromBucket bool, how backup.Restor
 	return backup.Restore(c.ctx, store, c.cluster.As(""), how, c.progress())
 }
 
-func (c *invocation) restore(place string, fromBucket, replace bool, o backup.BucketOptions) error {
-	done, err := c.runRestore(place, fromBucket, backup.RestoreOptions{Only: strings.Fields(c.cluster.Tenant), Replace: replace}, o)
+func (c *invocation) restore(place string, fromBucket bool, how backup.RestoreOptions, o backup.BucketOptions) error {
+	how.Only = strings.Fields(c.cluster.Tenant)
+	done, err := c.runRestore(place, fromBucket, how, o)
 	if err != nil {
 		// The next run finds these changes made, and could not name them.
 		c.reportReplaced(done.Replaced)
@@ -156,6 +159,8 @@ func (c *invocation) restore(place string, fromBucket, replace bool, o backup.Bu
 		if fromBucket {
 			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket. " +
 				"Answers are marked until you set loss_accepted_until.")
+		} else if done.Marked {
+			t.printf("Answers about the time since the backup are marked until you set loss_accepted_until.")
 		}
 	})
 	c.reportReplaced(done.Replaced)

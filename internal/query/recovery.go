@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -47,11 +48,18 @@ func (r *read) noteLosses(minT, maxT int64) {
 	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt, now.Region.LostAt/1000, now.Region.PeerGapAt/1000); seconds != 0 {
 		note(loss{tenant.Loss{At: seconds*1000 + 999}, true})
 	}
-	if gap, ok := now.GapSinceBackup(); ok {
-		note(loss{gap, true})
-	}
+	r.noteGapSinceBackup(now, minT, maxT)
 	for _, l := range now.Losses {
 		note(loss{Loss: l})
+	}
+}
+
+// noteGapSinceBackup leaves rules alone, which wait for a restored tenant's senders, and then hold their alerts for the gap.
+func (r *read) noteGapSinceBackup(t *tenant.Tenant, minT, maxT int64) {
+	gap, ok := t.GapSinceBackup()
+	if ok && !r.options.Background && gap.From <= maxT && minT <= gap.To && r.cutoff() <= gap.To && !r.acceptsLoss(gap.At) {
+		r.uncopied = cmp.Or(r.uncopied, fmt.Sprintf("incomplete: the tenant was restored, and may lack points that the old cluster took after %s; "+
+			"an administrator ends this mark by setting loss_accepted_until=%d", dateOf(gap.From), gap.At/1000))
 	}
 }
 

@@ -11,6 +11,8 @@ type Awaiting struct {
 	Back int64 `json:"back,omitempty"`
 	// Released is when somebody ended the wait.
 	Released int64 `json:"released,omitempty"`
+	// Marked, from cluster version 12, says that answers about the time since MissingFrom are marked. See GapSinceBackup.
+	Marked bool `json:"marked,omitempty"`
 	// Promoted says that the tenant was a standby until Since, so that its rules go on from about MissingFrom, with their alerts.
 	Promoted bool `json:"promoted,omitempty"`
 }
@@ -40,5 +42,5 @@ func (t *Tenant) GapSinceBackup() (_ Loss, exists bool) {
 	if a.Back != 0 {
 		to = a.Back + t.Settings.RetryHorizon().Milliseconds()
 	}
-	return Loss{At: a.Since, From: a.MissingFrom - t.Settings.Lateness().Milliseconds(), To: to}, a.Since != 0 && !a.Promoted
+	return Loss{At: a.Since, From: a.MissingFrom - t.Settings.Lateness().Milliseconds(), To: to}, a.Marked && !a.Promoted
 }

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-A graph adds up series that `label_replace` made alike, where PromQL and the same query without the cache fail. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,15 @@ The aligned graph gets 200 and a sum of both, with no warning. So an expression 
 ## The same mistake elsewhere
 
 `label_join` takes the same path. `Standing` keeps no matches for old steps either. Have `standingKey` refuse every stage that `Regroups`, and merge results by a method of `Result`, so that no field can be left out.
+
+## The fix
+
+A scan with any stage that regroups its rows is not kept, as one with a join already was not.
+
+## The test
+
+`TestAReplicasKeptScanFailsAsAFullReadDoesForSeriesThatAreMadeAlike`.
+
+## What it costs
+
+Replicas keep no part of a panel with `label_replace` or `label_join`. The coordinator's cache still does.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-After a lost block is given up, a refreshed panel lacks its samples and says that it is complete. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ The same happens with `restored_loss_at`, which a restore sets, once the panel's
 ## The same mistake elsewhere
 
 A recovery of the catalog is among those losses too. By reading, `readAnnouncements` also bypasses `noteLosses`, though it reads a day further back than its query. Make one function note everything that depends on a task's range, and call it for the whole range whether or not steps are reused.
+
+## The fix
+
+One function, `noteRange`, notes all that the catalog knows of a range, for the steps that are read and for those that are reused.
+
+## The test
+
+`TestAPanelIsMarkedForALossThatOnlyItsReusedStepsReach`.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-Usage is too low, and says that it is complete, while a node is away. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,15 @@ Sure. `Meter.flushAllNodes` (partition/usage/meter.go) throws away each call's e
 ## The same mistake elsewhere
 
 By the code, `costsBetween` also ignores a poll of active series that lacks a partition. Have each of those steps return what it could not reach, and derive `complete` from all of them.
+
+## The fix
+
+A node answers a flush with the partitions that it could not report to. Their tenants are incomplete, and so are all tenants if a node does not answer. A range of hours that are over stays complete, since work counts for the hour in which it is reported.
+
+## The test
+
+`TestUsageIsNotCompleteWhileANodeCannotReport`.
+
+## What it costs
+
+While a node is away and not yet taken for dead, a scrape of `/admin/usage` has no tenant's numbers.

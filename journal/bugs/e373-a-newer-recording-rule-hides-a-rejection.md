@@ -10,7 +10,7 @@ Cause: Unmarked answers
 
 ## Known issue
 
-A recording rule that is saved during a rejection hides it. No test shows it yet.
+Records that `rules replay --record` makes over the time of a rejection have no `rejected:` warning. Nor do later records of a rule whose range reaches back into it. No test shows it yet.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ Sure. `Register.widen` (ruler/serieslimit/rejections.go) works out `Rejection.Re
 ## The same mistake elsewhere
 
 `rules replay --record` over the time of a rejection also leaves records without the warning (seen once). By the code, so do a rule that is edited to read the metric, a rule with a long range that is saved after the rejection, and the other causes, `conflicting_senders` and repeated deltas. Extend `Recorded` of every kept rejection when a group is saved or replayed.
+
+## What has been fixed
+
+Saving a group first extends each rejection that still lasts to what the tenant's groups will then record (`TestARecorderThatIsSavedDuringARejectionDoesNotHideIt`). The first script passes. A replay and a long range are left.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-After a lost block is given up, hosts have their former tags in answers that are complete. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,15 @@ The operator gives the block up, and `tidemark status` says that a recovery is o
 ## The same mistake elsewhere
 
 By reading, a recording rule that names a tag does not wait for the restore either, and records the wrong teams for good. `StoredTimes` ignores `AwaitsRestore`. E136 is the same omission for reused steps. Note losses in `scan`, through which every read passes.
+
+## The fix
+
+`readHosts` notes the losses of the whole range of announcements that it rests on, kept ones included. So a recording rule that names a tag also waits for the restore.
+
+## The test
+
+`TestAnAnswerByHostTagsIsMarkedForALossThatOnlyTheAnnouncementsReach`.
+
+## What it costs
+
+A query that names a host tag is marked for a day on each side of an open loss.

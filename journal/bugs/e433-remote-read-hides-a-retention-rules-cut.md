@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-A remote read that a retention rule has cut short has no warning. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ A rule keeps `debug_x` for 24 hours, and deletes 288 of its 431 samples. A query
 ## The same mistake elsewhere
 
 By reading, the warning of a former, shorter `retention_days` is lost in the same way, though querying.md lists it under `expired:`. So is the notice that a token's selector leaves out series, and `Exemplars` never calls `noteSelection`. `Notice` is one string, so those two notices also overwrite each other. Give `Coverage` one list of warnings, which JSON and the header both print, and have `export` show it.
+
+## The fix
+
+The header has the same warnings as a JSON answer, by the same function. Notices add up, and no longer replace each other. `export` and `import` print the first warning of each kind.
+
+## The test
+
+`TestARemoteReadHasItsWarningsInHeaders`.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-A restore turns the marked answers over a lost block into short ones that are complete. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ If the block is given up before the backup, the same 580 samples are restored, a
 ## The same mistake elsewhere
 
 By reading, the same goes for a file of the backup that is damaged or missing, and for samples that the cluster refuses. E503 is the gap after the backup. Have every `leaveOut` of samples open a recovery for that tenant and span.
+
+## The fix
+
+Whatever leaves out a tenant's samples notes that, and the restore then sets its `restored_loss_at`: a lost block, a damaged or missing file, and samples that the cluster refuses.
+
+## The test
+
+`TestARestoreThatLacksALostBlockMarksItsTime`.

@@ -81,7 +81,7 @@ func TestABackupTakesNothingFromAnotherCluster(t *testing.T) {
 	place := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+place, 0)
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	require.Equal(t, 1000, pointsIn(t, fresh, "a", "m[1h]"))
 }
 
@@ -116,7 +116,7 @@ func TestABackupGivesALaterTenantNothingOfADeletedOne(t *testing.T) {
 	require.Zero(t, pointsIn(t, n, a.id, "secret[1h]"))
 
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	require.Contains(t, call("GET", fresh.URL+"/admin/tenants/"+a.id, "").body, "4321")
 	assert.Zero(t, pointsIn(t, fresh, a.id, "secret[1h]"), "the later tenant reads the deleted one's points")
 	assert.NotContains(t, team{t, fresh.URL, a.id}.call("GET", dashboardPath, "").body, "secret")
@@ -141,7 +141,7 @@ func TestABackupTakesNothingFromABlockThatWasDamagedEarly(t *testing.T) {
 	place := t.TempDir()
 	shell{node: n}.run(t, "backup "+place, 0, "holds all that was acknowledged")
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	require.Equal(t, 100, pointsIn(t, fresh, "a", "m[2h]"))
 }
 
@@ -168,7 +168,7 @@ func TestABackupDoesNotTakeDownAnOnlyReplica(t *testing.T) {
 	require.True(t, f.read(t, n.URL), "a query of another tenant's last hour is incomplete")
 
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 3, "the points of tenant a")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 3, "the points of tenant a")
 	require.Equal(t, feedSeries, pointsIn(t, fresh, "b", "cpu.load[1h]"))
 
 	// The operator gives the block up, and backups are whole again.
@@ -215,7 +215,7 @@ func testLateUpload(t *testing.T, isLate func(*http.Request) bool) {
 	t.Log("the first upload is completed:", complete().Code)
 
 	fresh := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
-	shell{node: fresh, env: s.env}.run(t, "restore s3://metrics/today", 0)
+	shell{node: fresh, env: s.env}.run(t, "restore --no-gap s3://metrics/today", 0)
 	f.check(t, fresh)
 }
 
@@ -235,7 +235,7 @@ func TestAnOnlyReplicaSealsAndIsBackedUpAroundADamagedPage(t *testing.T) {
 	summary := shell{node: n}.run(t, "backup --json "+place, 3)
 	require.False(t, decode[reading](t, team{t, n.URL, "a"}.call("GET", "/api/v1/query?query=m[1h]", "")).Tidemark.Complete)
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 3, "the points of tenant a")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 3, "the points of tenant a")
 	require.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"))
 
 	require.Equal(t, http.StatusNoContent, giveUp(t, regexp.MustCompile(`[0-9a-f-]+\.block`).FindString(summary), n))

@@ -138,7 +138,7 @@ func TestRetentionRulesWaitUntilARestoreHasLoadedTheRuleGroups(t *testing.T) {
 		httputil.NewSingleHostReverseProxy(address).ServeHTTP(w, r)
 	}))
 	defer slow.Close()
-	shell{node: target}.run(t, "restore "+place+" --url "+slow.URL, 0)
+	shell{node: target}.run(t, "restore --no-gap "+place+" --url "+slow.URL, 0)
 	require.Contains(t, to.instant("count_over_time(debug_read[1d])"), `"10"]`)
 	awaitPointsOfADay(to, "debug_idle", 2)
 }

@@ -100,7 +100,7 @@ func TestDeletedSeriesStayGoneThroughReshardingRestartsAndLostDisks(t *testing.T
 	place := t.TempDir()
 	shell{node: first}.run(t, "backup "+place, 0)
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	requireGone(fresh)
 
 	// The same points may be written again.

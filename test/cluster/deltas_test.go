@@ -114,6 +114,6 @@ func TestARetryOfDeltasIsNeverTakenForAConflict(t *testing.T) {
 	place := t.TempDir()
 	shell{node: n}.run(t, "backup "+place, 0)
 	n = start(t, 1).Nodes[0]
-	shell{node: n}.run(t, "restore "+place, 0)
+	shell{node: n}.run(t, "restore --no-gap "+place, 0)
 	check("after a restore")
 }

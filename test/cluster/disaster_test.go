@@ -57,7 +57,7 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 		fresh := clustertest.Start(t, localcluster.Config{Nodes: i + 1, Partitions: 5})
 		sh, restored := shell{node: fresh.Nodes[0], env: env}, fresh.Nodes[0].URL
 		for range 2 {
-			sh.run(t, "restore "+place, 0, "1 rule group and 202 points")
+			sh.run(t, "restore --no-gap "+place, 0, "1 rule group and 202 points")
 		}
 		f.check(t, fresh.Nodes...)
 		data := func(base string) any { return decode[map[string]any](t, call("GET", base+odd, "", asA...))["data"] }
@@ -74,7 +74,7 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 				data[520]++
 				require.NoError(t, os.WriteFile(name, data, 0o644))
 			}
-			sh.run(t, "restore "+place, 3, "is damaged")
+			sh.run(t, "restore --no-gap "+place, 3, "is damaged")
 		}
 	}
 }
@@ -110,15 +110,15 @@ func TestABackupOfOneTenantHoldsNothingOfAnother(t *testing.T) {
 	}
 
 	fresh := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 5}).Nodes[0]
-	shell{node: fresh}.run(t, "restore --tenant stranger "+place, 1, "has no tenant")
-	shell{node: fresh}.run(t, "restore "+place, 0, "1 tenant, 1 rule group and 101 points")
+	shell{node: fresh}.run(t, "restore --no-gap --tenant stranger "+place, 1, "has no tenant")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0, "1 tenant, 1 rule group and 101 points")
 	feeds[0].check(t, fresh)
 	data := func(base string) any { return decode[map[string]any](t, call("GET", base+odd, "", asA...))["data"] }
 	require.Equal(t, data(old.URL), data(fresh.URL))
 	require.Equal(t, 500.0, decode[map[string]any](t, call("GET", fresh.URL+"/admin/tenants/a", ""))["max_series"])
 
 	require.NoError(t, os.WriteFile(files[len(files)-1], []byte("other bytes"), 0o644))
-	shell{node: fresh}.run(t, "restore "+place, 3, "is damaged")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 3, "is damaged")
 }
 
 func TestARestoreShortensNobodysRetention(t *testing.T) {
@@ -171,7 +171,7 @@ func TestABackupKeepsWhatWasWrittenUnderAShardSizeThatItsCatalogLacks(t *testing
 	require.NoError(t, os.WriteFile(name, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(data), data), 0o644))
 
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0, "points")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0, "points")
 	f.check(t, fresh)
 }
 

@@ -207,10 +207,10 @@ func TestEachToolCarriesEveryKindOfDataAndEverySetting(t *testing.T) {
 	sh.run(t, "export --tenant shop "+blocks, 0)
 	sh.run(t, "backup --since first "+whole+"/second", 0)
 	for name, command := range map[string]string{
-		"a backup":              "restore " + whole + "/first",
-		"an incremental backup": "restore " + whole + "/second",
-		"a tenant of a backup":  "restore --tenant shop " + whole + "/first",
-		"a backup of a tenant":  "restore " + single,
+		"a backup":              "restore --no-gap " + whole + "/first",
+		"an incremental backup": "restore --no-gap " + whole + "/second",
+		"a tenant of a backup":  "restore --no-gap --tenant shop " + whole + "/first",
+		"a backup of a tenant":  "restore --no-gap " + single,
 		"an export":             "import --tenant shop " + blocks,
 		"remote read":           "import --tenant shop --source-header X-Scope-OrgID:shop " + source.URL + "/api/v1/read",
 	} {

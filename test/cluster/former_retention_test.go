@@ -46,7 +46,7 @@ func TestOnlyARetentionThatHasDroppedPointsWarnsOnceRaisedAndAlsoAfterARestore(t
 		m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 15}`)
 	}
 	shell{node: from}.run(t, "backup "+folder, 0)
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	for _, url := range []string{from.URL, to.URL} {
 		require.Contains(t, team{t, url, "old"}.instant("x_old[11d]"), "expired:")
 		require.NotContains(t, team{t, url, "old"}.instant("x_old[20h]"), "expired:")
@@ -63,7 +63,7 @@ func TestARetentionRuleThatARestoreLeavesOutStillWarns(t *testing.T) {
 		team{t, to.URL, id}.must("PUT", "/admin/tenants/"+id, `{"retention_rules": [`+rules+`]}`)
 	}
 	shell{node: from}.run(t, "backup "+folder, 0)
-	shell{node: to}.run(t, "restore "+folder, 3, "the retention rule")
+	shell{node: to}.run(t, "restore --no-gap "+folder, 3, "the retention rule")
 	for id := range rulesHere {
 		m := team{t, to.URL, id}
 		assert.Contains(t, m.instant("count_over_time(x[11h])"), "expired:", id)
@@ -87,7 +87,7 @@ func TestARetentionThatIsRaisedAroundARestoreWarnsOfWhatHadExpired(t *testing.T)
 		if isRaisedFirst {
 			m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)
 		}
-		shell{node: to}.run(t, "restore "+folder, 0)
+		shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 		if !isRaisedFirst {
 			require.NotContains(t, m.instant("x_old[11d]"), "a former retention")
 			m.must("PUT", "/admin/tenants/a", `{"retention_days": 15}`)

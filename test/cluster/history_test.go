@@ -135,7 +135,7 @@ func testOldPointsLiveIn(t *testing.T, b testBucket) {
 	place := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+place, 0, "1 tenant in")
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0, "points")
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0, "points")
 	require.True(t, old.judge(t, askOld(fresh.URL)))
 
 	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/a", `{"retention_days": 1}`).status)
@@ -176,22 +176,22 @@ func TestAnIncrementalBackupCopiesOnlyNewBlocks(t *testing.T) {
 
 	fresh := start(t, 1).Nodes[0]
 	require.NoError(t, os.Rename(root+"/one", root+"/away"))
-	shell{node: fresh}.run(t, "restore "+root+"/three", 3, "needs the backup one")
+	shell{node: fresh}.run(t, "restore --no-gap "+root+"/three", 3, "needs the backup one")
 	shell{node: source}.run(t, "backup "+root+"/four --since three", 0)
 	// Another backup takes the name, and its archives are not those that "three" relies on.
 	shell{node: source}.run(t, "backup "+root+"/one", 0)
 	shell{node: source}.run(t, "backup "+root+"/five --since three", 0)
 	third := start(t, 1).Nodes[0]
-	shell{node: third}.run(t, "restore "+root+"/five", 0)
+	shell{node: third}.run(t, "restore --no-gap "+root+"/five", 0)
 	f.check(t, third)
 	require.NoError(t, os.RemoveAll(root+"/one"))
 	require.NoError(t, os.Rename(root+"/away", root+"/one"))
-	shell{node: fresh}.run(t, "restore "+root+"/three", 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+root+"/three", 0)
 	f.check(t, fresh)
 
 	require.NoError(t, os.RemoveAll(root+"/one"))
 	other := start(t, 1).Nodes[0]
-	shell{node: other}.run(t, "restore "+root+"/four", 0)
+	shell{node: other}.run(t, "restore --no-gap "+root+"/four", 0)
 	f.check(t, other)
 }
 
@@ -447,7 +447,7 @@ func TestABackupTakesNothingFromADamagedFile(t *testing.T) {
 	place := t.TempDir()
 	shell{node: n}.run(t, "backup "+place, 0)
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	f.check(t, fresh)
 	awaitLog(t, n, "a replica is damaged")
 }

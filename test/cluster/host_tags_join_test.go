@@ -95,7 +95,7 @@ func TestPointsAreStoredAlikeInEveryOrderOfFlushesAnnouncementsAndRestores(t *te
 	play(from.URL, 0)
 	both.Wait()
 	shell{node: from}.run(t, "backup "+folder, 0)
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	play(to.URL, 2)
 
 	for seed := range seeds {
@@ -156,7 +156,7 @@ func TestARestoreIntoAnExistingTenantKeepsTheTagsThatAHostsSeriesWereStoredWith(
 	source.flush("a", now)
 	shell{node: from}.run(t, "backup "+folder, 0)
 	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", keepRule)
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", `{"metric_relabel_configs": []}`)
 	d := datadogTeam{t: t, url: to.URL}
 	d.flush("a", now)
@@ -204,7 +204,7 @@ func TestHostsKeepTheirTagsAfterTheRestoreOfAnOldBackup(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, source.settled("POST", "/write?precision=s", lines).status)
 	shell{node: from}.run(t, "backup "+folder, 0)
 	d.announce("moved", "env:test")
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	for _, host := range []string{"a", "moved", "gone"} {
 		d.flush(host, now+300)
 	}

@@ -193,7 +193,7 @@ func TestACountThatIsRetriedAfterARestoreIntoAnExistingTenantCountsOnce(t *testi
 	flushOfHost(t, from, at)
 	shell{node: from}.run(t, "backup "+folder, 0)
 	team{t, to.URL, "default"}.must("PUT", "/admin/tenants/default", `{}`)
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	flushOfHost(t, to, at)
 	require.Equal(t, 7.0, instantValue(t, to.URL, "sum(increase(orders[1h]))"), "the retry counts too")
 }

@@ -119,7 +119,7 @@ func TestOneLostBlockDoesNotStopBackups(t *testing.T) {
 	sh.run(t, "backup --tenant a "+t.TempDir(), 3, name)
 	sh.run(t, "backup "+place, 3, name)
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 3, "the points of tenant a", name)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 3, "the points of tenant a", name)
 	require.Equal(t, 10, pointsIn(t, fresh, "b", "kept[2d]"))
 
 	// The block goes with its only tenant.

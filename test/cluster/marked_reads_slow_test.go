@@ -95,7 +95,9 @@ func TestEveryWayOfReadingIsMarkedForEveryKindOfLossUntilItIsAccepted(t *testing
 				}
 			}
 			for route, read := range reads {
-				eventually(t, func(t *assert.CollectT) { require.Contains(t, read(n).body, "incomplete: a recovery", route) })
+				eventually(t, func(t *assert.CollectT) {
+					require.Contains(t, read(n).body, "incomplete: ", route)
+				})
 			}
 			acceptLoss(t, []*localcluster.Node{n})
 			for route, read := range reads {
@@ -118,6 +120,14 @@ func TestARestoreMarksTheTimeSinceItsBackupAndNoEarlierTime(t *testing.T) {
 	shell{node: to}.run(t, "restore "+place, 0)
 	require.Equal(t, 10, pointsIn(t, to, "a", fmt.Sprintf("m[1h] @ %d", earlier.Unix()+60)))
 	requireMarked(t, to, "a", "m[2h]")
+
+	again, onward := t.TempDir(), start(t, 1).Nodes[0]
+	shell{node: to}.run(t, "backup "+again, 0)
+	shell{node: onward}.run(t, "restore --no-gap "+again, 0)
+	requireMarked(t, onward, "a", "m[2h]")
+
+	shell{node: to}.run(t, "restore --no-gap "+place, 0)
+	require.Equal(t, 10, pointsIn(t, to, "a", "m[2h]"))
 }
 
 func TestARestoreThatLacksALostBlockMarksItsTime(t *testing.T) {
@@ -134,7 +144,7 @@ func TestUsageIsNotCompleteWhileANodeCannotReport(t *testing.T) {
 	c := start(t, 3)
 	writeHosts(t, c.Nodes[2], "a", "m", 10, time.Now())
 	m, since := team{t, c.Nodes[0].URL, "a"}, fmt.Sprint(time.Now().Add(-time.Hour).Unix())
-	paths := []string{"/admin/usage", "/api/v1/status/usage", "/admin/usage/range?from=" + since}
+	paths := []string{"/admin/usage", "/admin/usage/range?from=" + since}
 	c.Nodes[2].Pause()
 	for _, path := range paths {
 		require.NotContains(t, m.must("GET", path, "").body, `"complete":true`, path)

@@ -32,7 +32,7 @@ func TestABackupSinceALinkIsRestoredAfterTheLinkHasMoved(t *testing.T) {
 	sh.run(t, "backup wednesday --since weekly", 0)
 
 	sh.node = start(t, 1).Nodes[0]
-	sh.run(t, "restore tuesday", 0)
+	sh.run(t, "restore --no-gap tuesday", 0)
 	require.Equal(t, 100, pointsIn(t, sh.node, "a", "x[2h]"))
 }
 

@@ -59,7 +59,7 @@ func TestFinalizingRenamesNoOTLPSeries(t *testing.T) {
 
 	backup, restored := t.TempDir(), start(t, 1).Nodes[0]
 	sh.run(t, "backup "+backup, 0)
-	shell{node: restored}.run(t, "restore "+backup, 0)
+	shell{node: restored}.run(t, "restore --no-gap "+backup, 0)
 	pollHosts(t, restored, before.Add(2*time.Second))
 	require.Equal(t, 300.0, instantValue(t, restored.URL, "sum(avg_over_time(load[1h]))"))
 
@@ -108,7 +108,7 @@ func TestUpgradingFromVersion10RenamesAndDoublesNoSeries(t *testing.T) {
 	shell{node: c.Nodes[0]}.run(t, "backup "+newBackup, 0)
 	for _, backup := range []string{oldBackup, newBackup} {
 		restored := start(t, 1).Nodes[0]
-		shell{node: restored}.run(t, "restore "+backup, 0)
+		shell{node: restored}.run(t, "restore --no-gap "+backup, 0)
 		goOn(restored)
 	}
 }

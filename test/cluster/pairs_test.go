@@ -47,7 +47,7 @@ func TestAPairsCounterIsNotResetByTheRestoreOfAReshardedTenant(t *testing.T) {
 		place := t.TempDir()
 		shell{node: n}.run(t, backup+place, 0)
 		fresh := start(t, 1).Nodes[0]
-		shell{node: fresh}.run(t, "restore "+place, 0)
+		shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 		require.Zero(t, resets(fresh.URL), backup)
 	}
 }
@@ -69,7 +69,7 @@ func TestARestoreBringsBackThePointsOfBothHalves(t *testing.T) {
 		place := t.TempDir()
 		shell{node: n}.run(t, backup+place, 0)
 		fresh := start(t, 1).Nodes[0]
-		shell{node: fresh}.run(t, "restore "+place, 0)
+		shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 		require.Equal(t, 40.0, instantValue(t, fresh.URL, `sum(count_over_time(n_total{__replica__=~".+"}[1h])) or vector(0)`), backup)
 		require.Equal(t, 20.0, instantValue(t, fresh.URL, `count_over_time(n_total[1h])`), backup)
 	}

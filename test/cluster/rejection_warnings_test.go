@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -77,7 +78,7 @@ func TestARemoteReadHasItsWarningsInHeaders(t *testing.T) {
 	require.Contains(t, warnings("other", time.Now().AddDate(-20, 0, 0)), "expired:")
 	m.must("PUT", "/api/v1/settings", `{"retention_rules": [{"match": "brief", "hours": 1}]}`)
 	require.Contains(t, warnings("brief", time.Now().Add(-3*time.Hour)), "retention_rules")
-	shell{node: n}.run(t, "export --match brief --start 3h "+t.TempDir(), 0, "warning: expired:")
+	shell{node: n}.run(t, fmt.Sprintf("export --match brief --start %d %s", time.Now().Add(-3*time.Hour).Unix(), t.TempDir()), 0, "warning: expired:")
 }
 
 func TestARecorderThatIsSavedDuringARejectionDoesNotHideIt(t *testing.T) {

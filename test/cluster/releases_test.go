@@ -145,7 +145,7 @@ func (f fixture) testFolders(t *testing.T) {
 
 func (f fixture) testBackup(t *testing.T) {
 	n := start(t, 1).Nodes[0]
-	shell{node: n}.run(t, "restore "+f.backup(), 0)
+	shell{node: n}.run(t, "restore --no-gap "+f.backup(), 0)
 	if f.Version >= release.V11 { // A copy may have been behind its original.
 		team{t, n.URL, copiedTenant}.must("PUT", "/admin/tenants/"+copiedTenant, fmt.Sprintf(`{"loss_accepted_until": %d}`, time.Now().Unix()))
 	}

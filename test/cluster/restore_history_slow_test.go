@@ -51,6 +51,6 @@ func TestARestoreOfMoreSeriesThanFitIntoMemoryRefusesNoLiveSender(t *testing.T) 
 			}
 		}
 	})
-	shell{node: target}.run(t, "restore "+place, 0, "600,000 points")
+	shell{node: target}.run(t, "restore --no-gap "+place, 0, "600,000 points")
 	require.Equal(t, days*podsPerDay/100, pointsIn(t, target, "shop", "m7_value[9d]"))
 }

@@ -18,11 +18,11 @@ func TestARestoreOverALostBlockNamesItAndLoadsTheRest(t *testing.T) {
 	sh.run(t, "export blocks --tenant a", 0)
 
 	sh.node = c.Nodes[0]
-	sh.run(t, "restore saved", 3, name, "give it up")
+	sh.run(t, "restore --no-gap saved", 3, name, "give it up")
 	require.Equal(t, 4, pointsIn(t, sh.node, "c", "other[7d]"))
 	sh.run(t, "import blocks --tenant a", 3, name, "give it up")
 	giveUp(t, name, c.Nodes...)
-	sh.run(t, "restore saved", 0)
+	sh.run(t, "restore --no-gap saved", 0)
 	acceptLoss(t, c.Nodes)
 	require.Equal(t, 3, pointsIn(t, sh.node, "a", "old[7d]"))
 }

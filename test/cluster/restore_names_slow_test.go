@@ -101,7 +101,7 @@ func restoreAfterSenders(t *testing.T, settingsFirst bool) {
 			send(source.URL, target.URL)
 		}
 	})
-	shell{node: target}.run(t, "restore "+place, 0)
+	shell{node: target}.run(t, "restore --no-gap "+place, 0)
 	stop()
 	senders.Wait()
 	for range 3 {
@@ -131,9 +131,9 @@ func TestARestoreThatChangesHowSeriesAreNamedSaysSoAndTouchesNone(t *testing.T) 
 	writeHosts(t, target, "a", "old", 3, now.Add(-5*24*time.Hour))
 	m.backfillLines(fmt.Sprintf("job failed=0 %d\njob failed=1 %d", now.Add(-3*time.Second).UnixNano(), now.UnixNano()))
 
-	shell{node: target}.run(t, "restore --tenant empty "+place, 0)
-	shell{node: target}.run(t, "restore "+place, 3, "the series that tenant a had", "ha_replica_label", "otlp_promote_resource_attributes")
-	shell{node: target}.run(t, "restore "+place, 0)
+	shell{node: target}.run(t, "restore --no-gap --tenant empty "+place, 0)
+	shell{node: target}.run(t, "restore --no-gap "+place, 3, "the series that tenant a had", "ha_replica_label", "otlp_promote_resource_attributes")
+	shell{node: target}.run(t, "restore --no-gap "+place, 0)
 	assert.Equal(t, 3, pointsIn(t, target, "a", "old[6d]"))
 	assert.Contains(t, m.instant(fmt.Sprint("job_failed @ ", now.Unix()+200)), `"1"]`)
 }

@@ -41,12 +41,12 @@ func TestARestoreKeepsWhatTheTargetsRetentionCovers(t *testing.T) {
 	target := start(t, 1).Nodes[0]
 	require.Equal(t, http.StatusOK, call("PUT", target.URL+"/admin/tenants/a", `{"retention_days": 400}`).status)
 	time.Sleep(time.Until(at.Add(retention)))
-	shell{node: target}.run(t, "restore "+place, 0)
+	shell{node: target}.run(t, "restore --no-gap "+place, 0)
 	require.Contains(t, call("GET", target.URL+"/admin/tenants/a", "").body, `"retention_days":400`)
 	require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"))
 
 	// A cluster that takes the backup's retention cannot keep the points, and the command must say so.
-	shell{node: start(t, 1).Nodes[0]}.run(t, "restore "+place, 3, "100 points of tenant a", "retention_days")
+	shell{node: start(t, 1).Nodes[0]}.run(t, "restore --no-gap "+place, 3, "100 points of tenant a", "retention_days")
 }
 
 // Every disk is lost. The operator starts the cluster from an old copy of its disks, and restores the rest from the bucket.
@@ -379,7 +379,7 @@ func TestACommandEndsThoughOneAnswerStalls(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	defer cancel()
 	commands := map[string]*exec.Cmd{}
-	for _, line := range []string{"restore s3://metrics/today", "restore --from-bucket s3://metrics/history"} {
+	for _, line := range []string{"restore --no-gap s3://metrics/today", "restore --from-bucket s3://metrics/history"} {
 		commands[line], _ = commandOn(ctx, t, clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0], s.env, line)
 		require.NoError(t, commands[line].Start())
 	}
@@ -420,6 +420,6 @@ func TestABackupEndsThoughANodeFreezesWhileItRuns(t *testing.T) {
 	place := t.TempDir()
 	require.Zero(t, runFor(t, c.Nodes[0], waitLimit, nil, "backup --url "+front.URL+" "+place))
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 	f.check(t, fresh)
 }

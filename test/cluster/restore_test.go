@@ -57,7 +57,7 @@ func TestWhateverARuleHasStoredCanBeRestored(t *testing.T) {
 			shell{node: n}.run(t, "backup "+place, 0)
 
 			fresh := start(t, 1).Nodes[0]
-			shell{node: fresh}.run(t, "restore "+place, 0)
+			shell{node: fresh}.run(t, "restore --no-gap "+place, 0)
 			stored := fmt.Sprintf("/api/v1/query?query=%s[1h]&time=%v", rule.stored, newest)
 			data := func(n *localcluster.Node) any {
 				return decode[map[string]any](t, team{t, n.URL, "a"}.call("GET", stored, ""))["data"]
@@ -159,7 +159,7 @@ func TestARestoreLoadsWhatIsBeyondTheTenantsLimitsAndLeavesThemInForce(t *testin
 	shell{node: n}.run(t, "backup "+place, 0)
 
 	target := start(t, 1).Nodes[0]
-	shell{node: target}.run(t, "restore "+place, 0, "1 rule group")
+	shell{node: target}.run(t, "restore --no-gap "+place, 0, "1 rule group")
 	require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"))
 	a.url = target.URL
 	require.Contains(t, a.call("GET", dashboardPath, "").body, "kept")
@@ -182,7 +182,7 @@ func TestARestoreWithoutTheRightToListLoadsTheBackupAndSaysWhatItCouldNotCheck(t
 		return true
 	})
 	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh, env: s3.env}.run(t, "restore s3://metrics/backup", 3, "the right to list")
+	shell{node: fresh, env: s3.env}.run(t, "restore --no-gap s3://metrics/backup", 3, "the right to list")
 	require.Equal(t, 10, pointsIn(t, fresh, "a", "m[1h]"))
 }
 
@@ -251,7 +251,7 @@ func TestOneTenantsRuleCannotSpoilTheRestoreOfAll(t *testing.T) {
 	})
 	place := t.TempDir()
 	shell{node: from}.run(t, "backup "+place, 0, "5 tenants")
-	shell{node: to}.run(t, "restore "+place, 0, "5 rule groups")
+	shell{node: to}.run(t, "restore --no-gap "+place, 0, "5 rule groups")
 	for _, f := range others {
 		f.check(t, to)
 	}

@@ -61,6 +61,6 @@ func TestARestoredTenantKnowsItsHostsTags(t *testing.T) {
 	from, to, folder := start(t, 1).Nodes[0], start(t, 1).Nodes[0], filepath.Join(t.TempDir(), "backup")
 	sendAsAgent(t, from, "/intake/", tagsOfHost)
 	shell{node: from}.run(t, "backup "+folder, 0)
-	shell{node: to}.run(t, "restore "+folder, 0)
+	shell{node: to}.run(t, "restore --no-gap "+folder, 0)
 	requireTaggedLoad(t, to)
 }

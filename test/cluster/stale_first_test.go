@@ -30,6 +30,6 @@ func TestAValueThatReplacedAMarkerOutlastsACrashAndARestore(t *testing.T) {
 	}
 	shell{node: c.Nodes[1]}.run(t, "backup "+folder, 0)
 	restored := start(t, 1).Nodes[0]
-	shell{node: restored}.run(t, "restore "+folder, 0)
+	shell{node: restored}.run(t, "restore --no-gap "+folder, 0)
 	require.Equal(t, 5.0, instantValue(t, restored.URL, "sum_over_time(load[1h])"))
 }

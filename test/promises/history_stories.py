@@ -22,10 +22,10 @@ def restore_defaults(run):
     fill(Tenant(short, "both"), b, "short")
     long.command(a, "backup", run.dir + "/one", "--tenant", "bystander")
     short.command(b, "backup", run.dir + "/all")
-    p = short.command(b, "restore", run.dir + "/one")
+    p = short.command(b, "restore", "--no-gap", run.dir + "/one")
     print(" ", p.returncode, p.stdout, p.stderr)
     run.claim("D13 D15", kept(b, "bystander") or p.returncode != 0, "a tenant's backup brings back its old points, or the restore says that it left some out")
-    long.command(a, "restore", run.dir + "/all")
+    long.command(a, "restore", "--no-gap", run.dir + "/all")
     for name in ("both", "bystander"):
         run.claim("D16", kept(a, name), f"a restore leaves the old points of the tenant {name}")
 

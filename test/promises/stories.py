@@ -154,7 +154,7 @@ class Run:
         c.flags = c.flags[:2]
         node, = c.form(1)
         for _ in range(2):
-            p = c.command(node, "restore", *(args or [f"{self.dir}/backups/{backup['name']}"]))
+            p = c.command(node, "restore", *(args or ["--no-gap", f"{self.dir}/backups/{backup['name']}"]))
             self.claim("D16" + " D15" * bool(backup.get("since") or backup["only"]), p.returncode == 0, f"a restore succeeds, and can be repeated {p.stderr[-200:] * bool(p.returncode)}")
         if "--from-bucket" in args:
             c.accept_loss()  # A bucket lacks the unsealed points, so the answers are marked.

@@ -23,8 +23,10 @@ type AdoptSenders struct {
 	Await       []string `json:"await,omitempty"`
 	MissingFrom int64    `json:"missing_from,omitempty"`
 	At          int64    `json:"at,omitempty"`
-	// Mark, from cluster version 12, has the tenants that only get the mark on their answers, and wait for nobody.
-	Mark []string `json:"mark,omitempty"`
+	// Mark, from cluster version 12, has the tenants whose answers about the time since MissingFrom are marked or, with NoGap, are not.
+	// It follows their Await, if they have one.
+	Mark  []string `json:"mark,omitempty"`
+	NoGap bool     `json:"no_gap,omitempty"`
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
@@ -44,6 +46,7 @@ func (s *state) adoptSenders(c AdoptSenders) {
 		if a.Since == 0 {
 			a.MissingFrom, a.Since, a.Released = min(c.MissingFrom, c.At), c.At, c.At
 		}
+		a.Marked = !c.NoGap
 	})
 	revoked := map[string]bool{}
 	for _, id := range s.Revoked {
