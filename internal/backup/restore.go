@@ -24,7 +24,7 @@ import (
 // Restored says what a restore has sent, and what it could not.
 type Restored struct {
 	// Marked says that the answers about the time since the backup are marked.
-	Marked bool `json:"marked,omitempty"`
+	Marked     bool  `json:"marked,omitempty"`
 	Tenants    int   `json:"tenants"`
 	RuleGroups int   `json:"rule_groups"`
 	Points     int64 `json:"points"`
