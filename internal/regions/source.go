@@ -52,6 +52,7 @@ type Source struct {
 func NewSource(cfg Config) *Source {
 	s := &Source{cfg: cfg, taps: map[*partition.Replica]*tap{}, readings: map[uint64]*reading{}}
 	s.room.Store(cfg.TapBytes)
+	rpc.HandleJSON(cfg.Network, methodFence, cfg.serveFence)
 	s.pages.New = func() any { return new(page) }
 	handle(cfg.Network, methodTap, s.serveTaps)
 	handle(cfg.Network, methodCopy, s.serveCopy)
@@ -102,7 +103,7 @@ func (s *Source) trim(all bool) {
 		}
 	}
 	for id, r := range s.readings {
-		if all || s.cfg.Clock.Mono()-r.askedAt > 2*copyTimeout {
+		if all || (!r.isAsked && s.cfg.Clock.Mono()-r.askedAt > copyTimeout) {
 			r.cancel()
 			delete(s.readings, id)
 		}
@@ -119,6 +120,13 @@ func (s *Source) Hello(ctx context.Context) (Hello, error) {
 	for _, t := range c.Tenants() {
 		if !t.Region.Standby {
 			hello.Tenants[t.ID] = t.Generation
+		}
+	}
+	if !c.Versions().Current.WritesV11() {
+		hello.Caller = new(catalog.Token)
+		if caller := tenant.CallerOf(ctx); caller != nil {
+			*hello.Caller, _ = c.Token(caller.Token)
+			hello.Caller.Hash = nil
 		}
 	}
 	return hello, nil
@@ -164,6 +172,11 @@ func (s *Source) Round(ctx context.Context, body []byte) ([]byte, error) {
 	if err := s.addDocuments(ctx, &r, &answer); err != nil {
 		return nil, err
 	}
+	if revoked := s.cfg.Catalog.Revocations().Tokens; len(revoked) > 0 {
+		if answer.RevokedSum = sumOfIDs(revoked); answer.RevokedSum != r.Revoked {
+			answer.Revoked = revoked
+		}
+	}
 	if r.All && r.Share == 0 {
 		common := s.cfg.Catalog.Common()
 		if answer.CommonSum = sumOf(common); answer.CommonSum != r.Common {
@@ -188,7 +201,7 @@ func (s *Source) askTaps(ctx context.Context, r tapRequest, partitions int) (mes
 	answers := make(chan []byte, len(byNode))
 	for node, cursors := range byNode {
 		own := r
-		own.Cursors = cursors
+		own.Cursors, own.Bytes = cursors, (r.Bytes+len(byNode)-1)/len(byNode)
 		go func() {
 			message, err := s.call(ctx, node, methodTap, own)
 			if err != nil {
@@ -213,15 +226,16 @@ func (s *Source) addDocuments(ctx context.Context, r *roundRequest, answer *roun
 	present, confirmed, size := map[string]bool{}, map[string]tenant.DeletionMark{}, 0
 	for _, d := range c.Documents(r.has) {
 		here, isKnown := r.Known[d.Tenant]
-		if isKnown && here.Generation != d.Record.Generation {
+		if isKnown && (here.Generation != d.Record.Generation || (here.Born != 0 && d.Born != 0 && here.Born != d.Born)) {
 			continue
 		}
 		present[d.Tenant] = true
-		if !d.Of.Region.Followed || len(d.Deleted.Confirm(here.Confirmed).Kept) < len(d.Deleted.Kept) {
+		isUnborn := d.Born == 0 && !c.Versions().Current.WritesV11()
+		if !d.Of.Region.Followed || isUnborn || len(d.Deleted.Confirm(here.Confirmed).Kept) < len(d.Deleted.Kept) {
 			confirmed[d.Tenant] = here.Confirmed
 		}
 		switch summed := s.sum(d); {
-		case !d.Of.Region.Followed:
+		case !d.Of.Region.Followed || isUnborn:
 			// If it is known, this catalog has gone back, and the standby must not go on by the document that it has.
 			answer.More = answer.More || isKnown
 		case summed.Sum == here.Sum:
@@ -254,11 +268,12 @@ type summedDocument struct {
 func (s *Source) sum(d catalog.Document) summedDocument {
 	if found, ok := s.summed.Load(d.Tenant); ok {
 		last := found.(summedDocument)
-		if last.Of == d.Of && last.Pager == d.Pager && slices.Equal(last.Groups, d.Groups) && reflect.DeepEqual(last.Tokens, d.Tokens) {
+		if isSame := last.Of == d.Of && last.RecoveredAt == d.RecoveredAt && last.Pager == d.Pager; isSame &&
+			slices.Equal(last.Groups, d.Groups) && reflect.DeepEqual(last.Tokens, d.Tokens) {
 			return last
 		}
 	}
-	summed := summedDocument{document: document{Document: d, Partitions: s.partitionsOf(d.Of)}}
+	summed := summedDocument{document: document{Document: d, Partitions: s.partitionsOf(d.Of), Mended: d.Of.Region.Mended}}
 	text, _ := json.Marshal(summed.document) // The catalog is JSON itself.
 	summed.Sum, summed.size = xxh3.Hash(text), len(text)
 	s.summed.Store(d.Tenant, summed)
@@ -268,6 +283,13 @@ func (s *Source) sum(d catalog.Document) summedDocument {
 func sumOf(v any) uint64 {
 	text, _ := json.Marshal(v) // It is only given what the catalog keeps as JSON.
 	return xxh3.Hash(text)
+}
+
+func sumOfIDs(ids []string) (sum uint64) {
+	for _, id := range ids {
+		sum += xxh3.HashString(id)
+	}
+	return sum
 }
 
 // partitionsOf returns those that may have a tenant's points. One that is being widened may have written to any.
@@ -290,27 +312,4 @@ func (s *Source) Copy(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: there is no partition %d", codec.ErrMalformed, r.Partition)
 	}
 	return s.call(ctx, s.nodeFor(r.Partition, r.Cursor), methodCopy, r)
-}
-
-// Yield answers a yieldRequest.
-func (s *Source) Yield(ctx context.Context, body []byte) ([]byte, error) {
-	var r yieldRequest
-	if err := s.decode(body, &r, &r.Cluster); err != nil {
-		return nil, err
-	}
-	c := s.cfg.Catalog
-	if err := c.ChangeRegions(ctx, catalog.RegionChange{Peer: r.From, Yield: r.Tenants}); err != nil {
-		return nil, err
-	}
-	answer := yieldAnswer{Partitions: map[string][]model.Partition{}, Recorded: map[string]map[string]time.Duration{}}
-	for _, y := range r.Tenants {
-		if t, ok := c.Tenant(y.Tenant); ok && t.Generation == y.Generation && t.Region.Standby {
-			answer.Partitions[t.ID] = s.partitionsOf(t)
-			if reaches := s.cfg.Records.editedSince(t, y.Copied.AsOf); len(reaches) > 0 {
-				answer.Recorded[t.ID] = reaches
-			}
-		}
-	}
-	s.cfg.Logger.Warn("tenants have been promoted in another cluster, and are standbys here from now on", "tenants", len(answer.Partitions))
-	return pack(answer)
 }

@@ -1,6 +1,7 @@
 package regions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/maintenance/leadercall"
 	"github.com/harborlight/tidemark/internal/model"
@@ -37,6 +39,8 @@ type adoptRequest struct {
 	Pagers    map[string][]byte `json:"pagers,omitempty"`
 	// OfOrphans says that they are a cluster's that has yielded, and replace nothing. Rules then has each tenant. See orphans.go.
 	OfOrphans bool `json:"of_orphans,omitempty"`
+	// By is nil before cluster version 12.
+	By *catalog.Run `json:"by,omitempty"`
 }
 
 type adoptReply struct {
@@ -95,7 +99,10 @@ func (s *share) copyStates(ctx context.Context, r *round) error {
 	for id := range mappings {
 		if h, ok := homes[id]; ok {
 			dashboards.Go(func() error {
-				return s.copyDashboards(ctx, s.tenants[id], h, slices.Contains(r.request.Dashboards, id))
+				_, lostAt := r.reached(id, s.tenants[id].Partitions)
+				// A partition that has been recovered may lack dashboards that nobody has deleted.
+				mayHaveLost := lostAt > s.tenants[id].Mended && !r.tenants[id].Settings.AcceptsLoss(lostAt)
+				return s.copyDashboards(ctx, s.tenants[id], h, slices.Contains(r.request.Dashboards, id), mayHaveLost)
 			})
 		}
 	}
@@ -110,6 +117,7 @@ func (s *share) copyStates(ctx context.Context, r *round) error {
 func (p *peer) adopt(ctx context.Context, r adoptRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
 	defer cancel()
+	r.By = p.run
 	if _, err := leadercall.Call[adoptReply](ctx, p.cfg.Network, p.cfg.Catalog.Replicas(r.Partition), methodAdopt, r); err != nil {
 		return fmt.Errorf("storing the state of alerts in partition %d: %w", r.Partition, err)
 	}
@@ -123,6 +131,8 @@ func (f *Follower) serveAdopt(ctx context.Context, _ rpc.NodeID, r adoptRequest)
 		return adoptReply{}, nil
 	} else if err := f.cfg.Catalog.Sync(ctx); err != nil {
 		return adoptReply{}, err
+	} else if !f.cfg.Catalog.IsRunning(r.By) {
+		return adoptReply{}, catalog.ErrOtherRun
 	} else if r.OfOrphans {
 		err := f.inherit(ctx, replica, r)
 		return adoptReply{Committed: err == nil}, err
@@ -167,11 +177,15 @@ func (f *Follower) adoptPager(ctx context.Context, replica *partition.Replica, i
 }
 
 // copyDashboards has them asked for in the next round if they differ, unless they were in this one.
-func (s *share) copyDashboards(ctx context.Context, f *followed, h home, wereAsked bool) error {
-	if f.lacksDashboards = false; f.dashboardSum != nil && *f.dashboardSum == h.DashboardSum {
+func (s *share) copyDashboards(ctx context.Context, f *followed, h home, wereAsked, mayHaveLost bool) error {
+	sum := h.DashboardSum
+	if mayHaveLost {
+		sum++ // They are compared again once the loss is accepted.
+	}
+	if f.lacksDashboards = false; f.dashboardSum != nil && *f.dashboardSum == sum {
 		return nil
 	}
-	here, _, err := s.cfg.Dashboards.Read(ctx, f.Tenant, "")
+	here, err := s.readDashboards(ctx, f.Tenant)
 	if err != nil {
 		return err
 	}
@@ -180,18 +194,34 @@ func (s *share) copyDashboards(ctx context.Context, f *followed, h home, wereAsk
 		return nil
 	}
 	for _, d := range here {
-		if wereAsked && !slices.ContainsFunc(h.Dashboards, func(other *dashboard.Dashboard) bool { return other.Id == d.Id }) {
-			err = errors.Join(err, s.cfg.Dashboards.Delete(ctx, f.Tenant, d.Id, nil))
+		if wereAsked && !mayHaveLost && findDashboard(h.Dashboards, d.Id) == nil {
+			err = errors.Join(err, s.cfg.Dashboards.Delete(ctx, f.Tenant, d.Id, &d.Etag))
 		}
 	}
 	for _, d := range h.Dashboards {
-		if !slices.ContainsFunc(here, func(own *dashboard.Dashboard) bool { return own.Id == d.Id && own.Etag == d.Etag }) {
-			err = errors.Join(err, s.cfg.Dashboards.Save(ctx, f.Tenant, d, nil, true))
+		if own := findDashboard(here, d.Id); own.GetEtag() != d.Etag && !(mayHaveLost && own.GetSavedAt() > d.SavedAt) {
+			err = errors.Join(err, s.cfg.Dashboards.Save(ctx, f.Tenant, d, new(own.GetEtag()), true))
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("the dashboards of tenant %s: %w", f.Tenant, err)
 	}
-	f.dashboardSum = &h.DashboardSum
+	f.dashboardSum = &sum
+	return nil
+}
+
+// readDashboards returns a tenant's as they were during this run. A change that names their ETags thus undoes none of a later run's.
+func (p *peer) readDashboards(ctx context.Context, id string) ([]*dashboard.Dashboard, error) {
+	here, _, err := p.cfg.Dashboards.Read(ctx, id, "")
+	if err = cmp.Or(err, p.cfg.Catalog.Sync(ctx)); err == nil && !p.isRunning() {
+		err = catalog.ErrOtherRun
+	}
+	return here, err
+}
+
+func findDashboard(all []*dashboard.Dashboard, id string) *dashboard.Dashboard {
+	if i := slices.IndexFunc(all, func(d *dashboard.Dashboard) bool { return d.Id == id }); i >= 0 {
+		return all[i]
+	}
 	return nil
 }

@@ -18,8 +18,8 @@ func (n *node) assembleRegions(store *shard.Store, writer *intake.Writer, dashbo
 	cfg := regions.Config{
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Store: store, CatchUp: n.catchUpWith,
 		TapBytes: budget.Store.Of(n.cfg.MemoryBytes) / 2,
-		Write:    writer.Copy, Delete: n.deleter.DeleteSeries, Dashboards: dashboards, Records: n.records,
-		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Write:    writer.Copy, Delete: n.deleter.RepeatDeletion, Dashboards: dashboards, Records: n.records,
+		Memory: n.budget, Losses: n.losses, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}
 	source, follower := regions.NewSource(cfg), regions.NewFollower(cfg)
 	n.tasks = append(n.tasks, source.Run, follower.Run)

@@ -72,6 +72,8 @@ type Selection struct {
 	narrow bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
 	wantsEvicted func(model.SeriesID) bool
+	// wantsInMemory is the same for the others.
+	wantsInMemory func(model.SeriesID) bool
 }
 
 func (sel *Selection) skips(b *sealedBlock) bool {

@@ -28,7 +28,8 @@ type twoRegions struct {
 	oldShell, nextShell shell
 	first               *localcluster.Cluster
 	cut, heal           func()
-	follow              func()
+	// follow is link, and waits for the copy.
+	link, follow func()
 }
 
 func startTwoRegions(t *testing.T) twoRegions {
@@ -48,8 +49,9 @@ func linkRegions(t *testing.T, first, standby *localcluster.Cluster) twoRegions 
 			require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "does not answer")
 		})
 	}
+	r.link = func() { r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0) }
 	r.follow = func() {
-		r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+link.URL, 0)
+		r.link()
 		r.next.awaitCopied()
 	}
 	r.old.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1, "retry_horizon_seconds": 2}`)
@@ -149,11 +151,15 @@ func TestRecordsThatReadAPromotionsGapAreMarkedInBothClusters(t *testing.T) {
 	}
 	requireMarked(r.next)
 	_, later := r.next.ask(t, "doubled", short.Add(2*time.Hour))
-	assert.Empty(t, later.Warnings)
+	assert.NotContains(t, fmt.Sprint(later.Warnings), "rules may have recorded")
+	// E505: senders may stay with the old cluster for as long as that has not yielded.
+	assert.False(t, later.Tidemark.Complete)
 
 	r.heal()
 	r.next.awaitFilled()
 	requireMarked(r.next)
+	_, later = r.next.ask(t, "doubled", short.Add(2*time.Hour))
+	assert.Empty(t, later.Warnings)
 	r.oldShell.run(t, "follow --from-token "+adminToken+" --from "+r.next.url, 0)
 	r.old.awaitSame(r.next, at, `sum(sum_over_time(orders[1h])) == 3`, `paired{__replica__="0"}`, `paired{__replica__="1"}`, `paired`)
 	r.old.awaitCopied()
@@ -231,7 +237,9 @@ func TestAnOldClusterThatFollowsAtOnceKeepsThePointsOfTheGap(t *testing.T) {
 	r.next.awaitFilled()
 	got, _ := r.next.ask(t, "uncopied", at)
 	require.Len(t, got, 1)
-	r.old.awaitSame(r.next, at, "copied", "uncopied", "deleted")
+	r.old.awaitSame(r.next, at, "copied", "uncopied", `{__name__=~"copied|deleted"}`)
+	got, _ = r.next.ask(t, "deleted", at)
+	require.Empty(t, got, "E506")
 }
 
 // saveFirst copies the first cluster's disk, and returns a function that puts the copy back.
@@ -299,7 +307,9 @@ func TestAStandbyNoticesOtherDeletionsInPlaceOfThoseThatWereLost(t *testing.T) {
 			goBack()
 			deleteSome("late", c.made)
 			healedAt := time.Now()
-			r.heal()
+			if r.heal(); c.savedUnfollowed {
+				r.link() // The first cluster has lost the standby's token too.
+			}
 			eventually(t, func(t *assert.CollectT) {
 				require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "has gone back")
 			})

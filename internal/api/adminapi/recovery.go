@@ -33,11 +33,14 @@ func (s server) openRecoveries(w http.ResponseWriter, r *http.Request, _ string)
 	_ = s.refresh(r.Context()) // An old copy is the best that there is then.
 	groups, open := s.pollStatus(r.Context(), statuspoll.Request{}).Groups(), []OpenRecovery{}
 	for _, t := range s.catalog.Tenants() {
-		at := max(t.LatestLoss(), t.Settings.RestoredLossAt*1000)
+		at := t.LatestLoss()
 		for _, p := range t.Layout.Partitions() {
 			at = max(at, groups[multiraft.Group(p)].RecoveredAt)
 		}
-		if at != 0 && !t.Settings.AcceptsLoss(at) {
+		if t.IsMended(at) {
+			at = 0
+		}
+		if at = max(at, t.Settings.RestoredLossAt*1000); at != 0 && !t.Settings.AcceptsLoss(at) {
 			open = append(open, OpenRecovery{t.ID, at / 1000, t.Overrides[lossAcceptedUntil] != nil})
 		}
 	}

@@ -62,6 +62,8 @@ type Config struct {
 	EvaluatedThrough func(ctx context.Context, tenant string) int64
 	// Admit is losses.Service.AdmitDeletion.
 	Admit func(context.Context, *tenant.Tenant, shard.Deletion) error
+	// CheckUnshared is losses.Service's.
+	CheckUnshared func(context.Context) error
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
 	// Resolve tells a tenant's Alertmanagers that some pages have ended.
@@ -84,6 +86,8 @@ type request struct {
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
 	// Generation is that of the tenant whose Series are meant.
 	Generation *uint64 `json:"generation,omitempty"`
+	// Epochs are 0 before cluster version 12.
+	Epochs catalog.DeletionEpochs `json:"epochs,omitzero"`
 }
 
 // timeout allows for the wait of a deletion of series behind slow writes.
@@ -140,7 +144,11 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 		return err
 	}
 	if r.Generation != nil {
-		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation})
+		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation, Epoch: &r.Epochs.Own})
+		// A write of an earlier epoch could bring the points back.
+		if err := replica.RaiseEpochs(ctx, partition.LeastEpoch{Tenant: d.Tenant, Generation: *r.Generation, Epoch: r.Epochs.Least}); err != nil {
+			return err
+		}
 	}
 	return replica.DeleteSeries(ctx, *d)
 }
@@ -176,6 +184,16 @@ func (s *Service) resolve(ctx context.Context, tenant string, pages []*rulestate
 // DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID, and binds the selectors to
 // the tenant by d.ReplicaLabel.
 func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
+	return s.deleteSeries(ctx, d, catalog.BeginDeletion{})
+}
+
+// RepeatDeletion is DeleteSeries for one that another cluster has made. The arguments are as in catalog.BeginDeletion. It does not
+// wait for a recovery or a promotion's gap to end, since that takes the very cluster whose points these are.
+func (s *Service) RepeatDeletion(ctx context.Context, d shard.Deletion, by *catalog.Run, ofCopy bool) error {
+	return s.deleteSeries(ctx, d, catalog.BeginDeletion{Repeats: by, OfCopy: by != nil && ofCopy})
+}
+
+func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin catalog.BeginDeletion) error {
 	if err := d.Check(); err != nil {
 		return err
 	}
@@ -187,20 +205,22 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := tenant.CheckCaller(ctx); err != nil || !ok {
 		return err
 	}
-	if err := s.cfg.Admit(ctx, t, d); err != nil {
+	if err := s.admit(ctx, t, d, begin); err != nil {
 		return err
 	}
 	d.ID, d.ReplicaLabel = rand.Uint64(), &t.Settings.HAReplicaLabel
 	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
-	if err == nil {
-		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &catalog.BeginDeletion{ID: d.ID, Tenant: t.ID}})
-	}
 	if err != nil {
 		return err
 	}
-	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
+	begin.ID, begin.Tenant = d.ID, t.ID
+	epochs, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
+	if err != nil {
+		return err
+	}
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation, Epochs: epochs})
 	if err == nil {
 		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)
@@ -209,6 +229,13 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
 	}
 	return nil
+}
+
+func (s *Service) admit(ctx context.Context, t *tenant.Tenant, d shard.Deletion, begin catalog.BeginDeletion) error {
+	if begin.Repeats != nil {
+		return s.cfg.CheckUnshared(ctx)
+	}
+	return s.cfg.Admit(ctx, t, d)
 }
 
 // Run finishes the deletions of tenants while this node leads the catalog, until ctx ends.
