@@ -297,7 +297,7 @@ func TestAWriteFollowsAResharding(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		narrow, now := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 }), time.Now()
 		for _, p := range narrow.Layout.Partitions() {
-			_, err := c.leader(p).Fence(t.Context(), "team", 2, 9, now.UnixMilli())
+			_, err := c.leader(p).Fence(t.Context(), "team", 2, tenant.Span{ShardSize: 9, From: now.UnixMilli()})
 			require.NoError(t, err)
 		}
 		wide := *narrow

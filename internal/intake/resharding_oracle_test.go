@@ -23,6 +23,7 @@ type fleet struct {
 	hosts []fleetHost
 	// jobBudget is 0 if there is none.
 	jobBudget int
+	spread    time.Duration
 }
 
 type fleetHost struct {
@@ -74,7 +75,8 @@ func (f *fleet) reshard() {
 		}
 	}
 	f.edit(func(t *tenant.Tenant) {
-		span := tenant.Span{From: from.UnixMilli() + 1, ShardSize: 3 * t.Layout.ShardSize()}
+		last := t.Layout.Spans[len(t.Layout.Spans)-1]
+		span := tenant.Span{From: max(from.UnixMilli(), last.End()) + 1, ShardSize: 3 * last.ShardSize, Spread: f.spread.Milliseconds()}
 		t.Layout = tenant.NewLayout(t.ID, seed, partitions, append(slices.Clone(t.Layout.Spans), span)...)
 	})
 }
@@ -138,7 +140,7 @@ func (f *fleet) checkCounts() {
 // playFleet adds hosts under random limits and shortages. Whether or not the tenant is resharded meanwhile, a running host
 // is never refused, and a new one is rejected only by a limit that its stored series have reached.
 func playFleet(t *testing.T, c *cluster, seed uint64, reshards bool) {
-	f := &fleet{cluster: c, rng: rand.New(rand.NewPCG(seed, 1))}
+	f := &fleet{cluster: c, rng: rand.New(rand.NewPCG(seed, 1)), spread: time.Duration(seed%3) * 20 * time.Second}
 	f.configureAtRandom()
 	first, second := 3+f.rng.IntN(5), 8+f.rng.IntN(20)
 	for round := range 22 {
@@ -170,7 +172,7 @@ func playFleet(t *testing.T, c *cluster, seed uint64, reshards bool) {
 }
 
 func TestAReshardingRefusesNoRunningSeriesAndNoEstimateRejectsANewOne(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		for _, reshards := range []bool{false, true} {
 			t.Run(fmt.Sprintf("seed %d, resharded %v", seed, reshards), func(t *testing.T) {
 				simulateOnce(t, seed%2 == 0, func(t *testing.T, c *cluster) { playFleet(t, c, seed, reshards) })

@@ -19,16 +19,16 @@ import (
 // old size, and its retry under the new size in another partition. So each size applies to a range of timestamps,
 // and a fence makes this partition reject the old size from the start of the new range (see Stale).
 //
-// If the partition already has a fence for a size above oldShardSize, Fence returns that. Otherwise it proposes one
-// for shardSize, which starts at notBefore, or just after the tenant's newest point here if that is later.
-func (r *Replica) Fence(ctx context.Context, id string, oldShardSize, shardSize int, notBefore int64) (tenant.Span, error) {
+// If the partition already has a fence for a size above oldShardSize, Fence returns that. Otherwise it sets the
+// proposed one, which starts just after the tenant's newest point here if that is later than its From.
+func (r *Replica) Fence(ctx context.Context, id string, oldShardSize int, proposed tenant.Span) (tenant.Span, error) {
 	if existing, ok := r.fences.largerThan(id, oldShardSize); ok {
 		return existing, nil
 	}
-	if shardSize <= oldShardSize {
+	if proposed.ShardSize <= oldShardSize {
 		return tenant.Span{}, fmt.Errorf("tenant %s is not being resharded beyond %d partitions", id, oldShardSize)
 	}
-	entry, err := FenceEntry(id, oldShardSize, shardSize, notBefore)
+	entry, err := FenceEntry(id, oldShardSize, proposed)
 	if err != nil {
 		return tenant.Span{}, err
 	}
@@ -36,9 +36,9 @@ func (r *Replica) Fence(ctx context.Context, id string, oldShardSize, shardSize 
 }
 
 // FenceEntry returns the entry that Fence proposes. It does nothing in a partition that has the fence.
-func FenceEntry(id string, oldShardSize, shardSize int, notBefore int64) ([]byte, error) {
+func FenceEntry(id string, oldShardSize int, proposed tenant.Span) ([]byte, error) {
 	return encodeEntry(kindFence, &partitionpb.FenceEntry{
-		Tenant: id, OldShardSize: uint32(oldShardSize), ShardSize: uint32(shardSize), NotBefore: notBefore,
+		Tenant: id, OldShardSize: uint32(oldShardSize), ShardSize: uint32(proposed.ShardSize), NotBefore: proposed.From, Spread: proposed.Spread,
 	})
 }
 
@@ -72,7 +72,7 @@ func (r *Replica) applyFence(body []byte) (tenant.Span, error) {
 	}
 	fence, exists := r.fences.largerThan(e.Tenant, int(e.OldShardSize))
 	if !exists {
-		fence = tenant.Span{ShardSize: int(e.ShardSize), From: max(e.NotBefore, r.shard.Newest(e.Tenant)+1)}
+		fence = tenant.Span{ShardSize: int(e.ShardSize), From: max(e.NotBefore, r.shard.Newest(e.Tenant)+1), Spread: e.Spread}
 		r.fences.add(e.Tenant, fence)
 	}
 	return fence, nil
@@ -110,7 +110,7 @@ func (fs *fences) snapshot() (all []*partitionpb.Fence) {
 	defer fs.mu.RUnlock()
 	for _, id := range slices.Sorted(maps.Keys(fs.byTenant)) {
 		for _, f := range fs.byTenant[id] {
-			all = append(all, &partitionpb.Fence{Tenant: id, ShardSize: uint32(f.ShardSize), From: f.From})
+			all = append(all, &partitionpb.Fence{Tenant: id, ShardSize: uint32(f.ShardSize), From: f.From, Spread: f.Spread})
 		}
 	}
 	return all
@@ -118,6 +118,6 @@ func (fs *fences) snapshot() (all []*partitionpb.Fence) {
 
 func (fs *fences) restore(all []*partitionpb.Fence) {
 	for _, f := range all {
-		fs.add(f.Tenant, tenant.Span{ShardSize: int(f.ShardSize), From: f.From})
+		fs.add(f.Tenant, tenant.Span{ShardSize: int(f.ShardSize), From: f.From, Spread: f.Spread})
 	}
 }

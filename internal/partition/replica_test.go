@@ -109,10 +109,10 @@ func TestATenantMayKeepAsMuchAsItLeavesFree(t *testing.T) {
 func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	s := empty(t)
 	s.write(t, point(8, "a", true, 500))
-	_, err := s.Fence(t.Context(), "team", 8, 8, 100)
+	_, err := s.Fence(t.Context(), "team", 8, tenant.Span{ShardSize: 8, From: 100})
 	require.ErrorContains(t, err, "not being resharded")
 	for i, notBefore := range []int64{100, 900} {
-		fence, err := s.Fence(t.Context(), "team", 8, 16<<i, notBefore)
+		fence, err := s.Fence(t.Context(), "team", 8, tenant.Span{ShardSize: 16 << i, From: notBefore})
 		require.NoError(t, err)
 		require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, fence, "after the newest point, and the same when asked for another")
 	}
@@ -131,7 +131,7 @@ func busy(t testing.TB) (*solo, multiraft.Snapshot) {
 	s := empty(t)
 	s.tick(1_000_000)
 	s.write(t, point(8, "a", true, 500))
-	_, err := s.Fence(t.Context(), "team", 8, 16, 700)
+	_, err := s.Fence(t.Context(), "team", 8, tenant.Span{ShardSize: 16, From: 700})
 	require.NoError(t, err)
 	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(oneDescription)))
 	write := s.Capture()

@@ -97,6 +97,16 @@ func FuzzQueriesMatchPrometheus(f *testing.F) {
 	})
 }
 
+func TestAnswersAcrossASpreadReshardingArePrometheuss(t *testing.T) {
+	for seed := range uint64(2) {
+		cluster := querytest.New(t, querytest.Config{Nodes: 4, Partitions: 16})
+		cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 1 })
+		cluster.Reshard("t", tenant.Span{From: epoch + hour/4, ShardSize: 4, Spread: hour / 6})
+		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: 16, Spread: hour / 10})
+		require.NotEmpty(t, compareOn(t, cluster, dice{rand.New(rand.NewPCG(seed, 0))}, 300, dice.question))
+	}
+}
+
 // compareRandomly counts the answers that were not empty, by their path.
 func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int, next func(dice) question) map[query.Path]int {
 	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded), DeferAbove: int(1-seed%2) * 2})

@@ -23,12 +23,12 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 		if !ok {
 			return tenant.Span{}, fmt.Errorf("partition %d: %w", f.Partition, multiraft.ErrNoReplica)
 		}
-		return r.Fence(ctx, f.Tenant, f.OldShardSize, f.ShardSize, f.NotBefore)
+		return r.Fence(ctx, f.Tenant, f.OldShardSize, f.Proposal())
 	})
 	n.balancer = balancer.New(balancer.Config{
 		Catalog: n.catalog, Network: n.network, DeadAfter: n.cfg.DeadAfter, CaughtUp: watermarks.CaughtUp,
 		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
-		Leading: n.leadsCatalog,
+		Leading: n.leadsCatalog, MovesPerSecond: n.env.movesPerSecond,
 	})
 	statuspoll.Serve(n.network, n.report)
 	n.tasks = append(n.tasks, n.balancer.Run)

@@ -63,7 +63,7 @@ func (l leadership) spansOf(id string) (spans []*shardpb.Span) {
 		return nil
 	}
 	for _, span := range t.Layout.Spans {
-		spans = append(spans, &shardpb.Span{From: span.From, ShardSize: uint32(span.ShardSize)})
+		spans = append(spans, &shardpb.Span{From: span.From, ShardSize: uint32(span.ShardSize), Spread: span.Spread})
 	}
 	return spans
 }

@@ -20,6 +20,8 @@ type environment struct {
 	fast bool
 	// tenantPartitions is for catalog.InitialCluster.
 	tenantPartitions int
+	// movesPerSecond is for balancer.Config.
+	movesPerSecond int
 
 	disk       vfs.FS
 	wrap       func(net.Conn, rpc.NodeID) net.Conn

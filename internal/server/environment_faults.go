@@ -22,8 +22,10 @@ func newEnvironment(data string) environment {
 	}
 	faults := fault.New(base, vfs.OS(data))
 	tenantPartitions, _ := strconv.Atoi(os.Getenv("TIDEMARK_TENANT_PARTITIONS")) // It is seldom set.
+	movesPerSecond, _ := strconv.Atoi(os.Getenv("TIDEMARK_MOVES_PER_SECOND"))
 	return environment{
-		clock: faults, fast: fast, tenantPartitions: tenantPartitions, alwaysSweep: os.Getenv("TIDEMARK_ALWAYS_SWEEP") != "",
+		movesPerSecond: movesPerSecond,
+		clock:          faults, fast: fast, tenantPartitions: tenantPartitions, alwaysSweep: os.Getenv("TIDEMARK_ALWAYS_SWEEP") != "",
 		disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut,
 		routes: func(n *node) []rest.Route {
 			return faults.Routes(fault.Cluster{Route: n.partitionOf, Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})

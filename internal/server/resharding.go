@@ -77,7 +77,7 @@ func (n *node) seriesBySpan(p model.Partition, r *partition.Replica, tenants map
 		counts := make([]int, len(t.Layout.Spans))
 		r.Shard().EachActive(id, func(series model.SeriesID) {
 			for i, span := range t.Layout.Spans {
-				if t.Layout.Route(series, span.From) == p {
+				if t.Layout.Route(series, span.End()) == p {
 					counts[i]++
 				}
 			}

@@ -3,6 +3,7 @@ package tenant
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,9 +17,21 @@ import (
 type Span struct {
 	From      int64 `json:"from"`
 	ShardSize int   `json:"shard_size"`
+	// Spread, from cluster version 12, is over how many milliseconds after From the targets cross into the span, each at a time
+	// of its own. A series is made anew where it moves to, and millions of them at once would overload the nodes.
+	Spread int64 `json:"spread,omitzero"`
 	// Settled is when the tenant's watermark was first seen to have caught up with the span, or zero. See
 	// Layout.FormerPartitions.
 	Settled int64 `json:"settled,omitzero"`
+}
+
+// End returns the time from which the span applies to all series.
+func (s Span) End() int64 { return s.From + s.Spread }
+
+// Crossing returns the time from which it applies to one. The high bits of a target's hash pick its partitions, so the low
+// bits pick the time, and all partitions fill at the same pace. Stored data depends on this.
+func (s Span) Crossing(id model.SeriesID) int64 {
+	return s.From + s.Spread*int64(bits.Reverse16(uint16(id.TargetHash())))>>16
 }
 
 // overlapTime is how long after a span has settled the partitions of the span before may have series that have moved. It is
@@ -40,7 +53,7 @@ func FirstSpan(shardSize int) Span { return Span{From: math.MinInt64, ShardSize:
 // Resharding lengthens the prefix, but moves no data. It adds a Span, which applies only to points from a certain
 // timestamp on, so every older point stays where a retry or a query will look for it.
 type Layout struct {
-	// Spans rise in both From and ShardSize.
+	// Spans rise in ShardSize, and each begins after the End of the one before.
 	Spans []Span
 	order []model.Partition
 }
@@ -88,7 +101,7 @@ func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
 func (l Layout) Homes(now time.Time) (times []int64) {
 	for i, span := range l.Spans {
 		if i == len(l.Spans)-1 || l.Spans[i+1].Overlaps(now) {
-			times = append(times, span.From)
+			times = append(times, span.End())
 		}
 	}
 	return times
@@ -105,7 +118,7 @@ const partitionsPerTarget = 2
 // neighbours in the tenant's shuffle, and the hash of its metric and all its labels picks one of those.
 func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 	i := len(l.Spans) - 1
-	for t < l.Spans[i].From {
+	for i > 0 && t < l.Spans[i].Crossing(id) {
 		i--
 	}
 	size := uint32(l.Spans[i].ShardSize)
@@ -143,10 +156,10 @@ func (l Layout) FormerPartitions(s *model.Series, now int64) iter.Seq2[model.Par
 			if span.Settled == 0 || now < until {
 				until = math.MaxInt64
 			}
-			if !s.HasPointIn(span.From, until) {
+			if !s.HasPointIn(span.Crossing(s.ID), until) {
 				continue
 			}
-			if old := l.Route(s.ID, span.From-1); old != l.Route(s.ID, span.From) && !yield(old, span.Settled != 0) {
+			if old := l.Route(s.ID, span.From-1); old != l.Route(s.ID, span.End()) && !yield(old, span.Settled != 0) {
 				return
 			}
 		}
@@ -157,7 +170,7 @@ func (l Layout) FormerPartitions(s *model.Series, now int64) iter.Seq2[model.Par
 // both included, may lie in more than one partition.
 func (l Layout) Straddles(minT, maxT int64) bool {
 	for _, s := range l.Spans[1:] {
-		if minT < s.From && s.From <= maxT {
+		if minT < s.End() && s.From <= maxT {
 			return true
 		}
 	}

@@ -24,6 +24,7 @@ type Scenario struct {
 	nodes, partitions, replicas, zones int
 	wide                               bool // the largest tenant is on every partition
 	narrow                             bool // every tenant starts on one partition
+	spread                             bool // even its small reshardings are spread over time
 	aimed                              bool // its stall is Aimed, since no other tenant is likely to share the partition
 	timed                              bool // it is one of PageScenarios
 	noExternalURL                      bool // the nodes are not told the address of the real load balancer
@@ -88,6 +89,12 @@ func Scenarios() []Scenario {
 			nodes: 4, narrow: true, tracks: [][]scenarioStep{
 				{{fault.Reshard, 45, 0, 0}, {fault.Reshard, 70, 0, 1}, {fault.Reshard, 70, 0, 3}},
 				{{fault.Kill, 47, 30, 0}, {fault.Isolate, 40, 30, 1}, {fault.KillAll, 55, 20, 0}},
+			}},
+		{Name: "spread-widening", Story: "tenants start on one partition, and the largest is widened twice, target by target, as a neighbour mints series, a node is paused and all are killed",
+			nodes: 4, narrow: true, spread: true, tracks: [][]scenarioStep{
+				{{fault.Reshard, 45, 0, 0}, {fault.Reshard, 110, 0, 1}},
+				{{fault.Pause, 60, 20, 0}, {fault.KillAll, 95, 20, 0}},
+				{{fault.Burst, 50, 60, 0}},
 			}},
 		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", tracks: one(fault.RollingRestart, 0)},
 		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, tracks: one(fault.ZoneDown, 240)},

@@ -49,9 +49,11 @@ type Config struct {
 	CaughtUp func(ctx context.Context, t *tenant.Tenant, since int64) (at int64)
 	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
-	Clock     clock.Clock
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer // optional
+	// MovesPerSecond, unless it is 0, replaces movesPerSecond, so that a test can spread the resharding of a small tenant.
+	MovesPerSecond int
+	Clock          clock.Clock
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer // optional
 }
 
 // Balancer runs on every node, and acts on one.

@@ -171,12 +171,16 @@ func (b *Balancer) reshard(ctx context.Context, v view, t *tenant.Tenant, shardS
 		answered := slices.DeleteFunc(slices.Clone(v.members), func(m catalog.Member) bool { return v.reports[m.ID].MemoryBytes == 0 })
 		statuspoll.Poll(ctx, b.cfg.Network, answered, statuspoll.Request{Arrivals: arrivals})
 	}
-	resharded, err := c.Resharded(ctx, t)
+	var spread time.Duration
+	if !c.Versions().Current.WritesV11() {
+		spread = v.spreadFor(arrivals, cmp.Or(b.cfg.MovesPerSecond, movesPerSecond))
+	}
+	resharded, err := c.BeginResharding(ctx, t, spread)
 	if err != nil {
 		return fmt.Errorf("resharding tenant %s: %w", t.ID, err)
 	}
 	span := resharded.Layout.Spans[len(t.Layout.Spans)]
-	b.cfg.Logger.Info("resharding a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From))
+	b.cfg.Logger.Info("resharding a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From), "until", time.UnixMilli(span.End()))
 	return c.Apply(ctx, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
 }
 
@@ -190,7 +194,7 @@ func (b *Balancer) finishedReshardings(ctx context.Context) (changes []catalog.C
 			if span.Settled != 0 || ctx.Err() != nil {
 				continue
 			}
-			span.Settled = b.cfg.CaughtUp(ctx, t, span.From)
+			span.Settled = b.cfg.CaughtUp(ctx, t, span.End())
 			if span.Settled != 0 {
 				b.cfg.Logger.Info("a tenant has caught up with its resharding", "tenant", t.ID, "partitions", span.ShardSize)
 				changes = append(changes, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
@@ -30,6 +31,30 @@ func (v view) arrivals(t *tenant.Tenant, shardSize int) (arrivals []statuspoll.A
 		}
 	}
 	return slices.SortedFunc(maps.Values(byPartition), func(a, b statuspoll.Arrival) int { return cmp.Compare(a.Partition, b.Partition) }), isFenced
+}
+
+const (
+	// movesPerSecond is how many moved series a node is given to make.
+	movesPerSecond = 10_000
+	// A move that takes no longer than a usual scrape interval is spread by the scrapes themselves. Queries across a
+	// spread are slow, so none is longer than longestSpread.
+	shortestSpread, longestSpread = 15 * time.Second, 10 * time.Minute
+)
+
+// spreadFor returns the time in which the node that gets the most series can make them.
+func (v view) spreadFor(arrivals []statuspoll.Arrival, perSecond int) time.Duration {
+	series, most := map[rpc.NodeID]int{}, 0
+	for _, a := range arrivals {
+		for _, id := range v.placements[multiraft.Group(a.Partition)].Holders() {
+			series[id] += a.Series
+			most = max(most, series[id])
+		}
+	}
+	spread := time.Duration(most/perSecond) * time.Second
+	if spread <= shortestSpread {
+		return 0
+	}
+	return min(spread, longestSpread)
 }
 
 // A room has the memory of each node, with that of the reshardings which have begun since the poll.

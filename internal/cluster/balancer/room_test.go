@@ -119,3 +119,15 @@ func TestAWaitingReshardingHasItsPartitionsMovedToNodesWithRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALargeMoveIsSpread(t *testing.T) {
+	spreadFor := func(series int) time.Duration {
+		v := healthy(t, 3)
+		tenant, _ := v.due("a", series)
+		arrivals, _ := v.arrivals(tenant, 4)
+		return v.spreadFor(arrivals, movesPerSecond)
+	}
+	require.Zero(t, spreadFor(200_000))
+	require.Equal(t, 150*time.Second, spreadFor(2_000_000))
+	require.Equal(t, longestSpread, spreadFor(30_000_000))
+}

@@ -468,7 +468,7 @@ func (s *state) reshard(c Reshard) error {
 	if !ok {
 		return invalid("there is no tenant %s", c.Tenant)
 	}
-	unsettled := slices.Index(record.Spans, tenant.Span{From: c.Span.From, ShardSize: c.Span.ShardSize})
+	unsettled := slices.Index(record.Spans, tenant.Span{From: c.Span.From, ShardSize: c.Span.ShardSize, Spread: c.Span.Spread})
 	switch last := record.Spans[len(record.Spans)-1]; {
 	case unsettled > 0:
 		record.Spans = slices.Clone(record.Spans)
@@ -476,7 +476,7 @@ func (s *state) reshard(c Reshard) error {
 		return s.setTenant(c.Tenant, record)
 	case c.Span.ShardSize <= last.ShardSize:
 		return nil
-	case c.Span.From <= last.From || c.Span.ShardSize > s.InitialCluster.Cluster.Partitions:
+	case c.Span.From <= last.End() || c.Span.ShardSize > s.InitialCluster.Cluster.Partitions:
 		return invalid("tenant %s: span %v cannot follow %v", c.Tenant, c.Span, last)
 	}
 	record.Spans = append(slices.Clip(record.Spans), c.Span)

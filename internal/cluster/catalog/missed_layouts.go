@@ -20,7 +20,9 @@ func (s Snapshot) SpansOf(id string) []tenant.Span {
 
 // Continues reports whether a layout is a later state of another, which may be nil.
 func Continues(later, earlier []tenant.Span) bool {
-	same := func(a, b tenant.Span) bool { return a.From == b.From && a.ShardSize == b.ShardSize }
+	same := func(a, b tenant.Span) bool {
+		return a.From == b.From && a.ShardSize == b.ShardSize && a.Spread == b.Spread
+	}
 	return len(later) > len(earlier) && validSpans(later) && slices.EqualFunc(later[:len(earlier)], earlier, same)
 }
 

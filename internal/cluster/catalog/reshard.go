@@ -24,14 +24,20 @@ const (
 	fenceRetry      = 100 * time.Millisecond
 )
 
-// A Fence asks a partition for the span that follows a tenant's present shard size, OldShardSize. ShardSize and
-// NotBefore are a proposal, which is used only if the partition has no such fence yet. See partition.Replica.Fence.
+// A Fence asks a partition for the span that follows a tenant's present shard size, OldShardSize. ShardSize,
+// NotBefore and Spread are a proposal, which is used only if the partition has no such fence yet. See partition.Replica.Fence.
 type Fence struct {
 	Partition    model.Partition `json:"partition"`
 	Tenant       string          `json:"tenant"`
 	OldShardSize int             `json:"old_shard_size"`
 	ShardSize    int             `json:"shard_size"`
 	NotBefore    int64           `json:"not_before"`
+	Spread       int64           `json:"spread,omitempty"`
+}
+
+// Proposal returns the span that the fence proposes.
+func (f Fence) Proposal() tenant.Span {
+	return tenant.Span{From: f.NotBefore, ShardSize: f.ShardSize, Spread: f.Spread}
 }
 
 // A Fencer sets a fence in a partition, or returns the one that is already there.
@@ -47,13 +53,13 @@ func ServeFences(network *rpc.Network, fence Fencer) {
 // NextSpan fences each of a tenant's partitions, and returns the span that starts at the latest of their fences. No
 // point from that time on is stored under the old shard size, so a retried write cannot be stored twice.
 //
-// The first partition decides the new size, and a fence never changes. All callers therefore get the same span,
+// The first partition decides the new size and the spread, and a fence never changes. All callers therefore get the same span,
 // whatever they propose, and the catalog serves only to tell the other nodes.
-func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer) (tenant.Span, error) {
+func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, spread time.Duration, fence Fencer) (tenant.Span, error) {
 	partitions := t.Layout.Partitions()
 	last := t.Layout.Spans[len(t.Layout.Spans)-1]
-	notBefore := max(now.Add(reshardLeadTime).UnixMilli(), last.From+1)
-	first, err := fence(ctx, Fence{partitions[0], t.ID, last.ShardSize, t.Settings.Partitions, notBefore})
+	notBefore := max(now.Add(reshardLeadTime).UnixMilli(), last.End()+1)
+	first, err := fence(ctx, Fence{partitions[0], t.ID, last.ShardSize, t.Settings.Partitions, notBefore, spread.Milliseconds()})
 	if err != nil {
 		return tenant.Span{}, err
 	}
@@ -61,18 +67,23 @@ func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer
 	from := slices.Repeat([]int64{first.From}, len(partitions))
 	for i, p := range partitions[1:] {
 		fences.Go(func() error {
-			span, err := fence(ctx, Fence{p, t.ID, last.ShardSize, first.ShardSize, first.From})
+			span, err := fence(ctx, Fence{p, t.ID, last.ShardSize, first.ShardSize, first.From, first.Spread})
 			from[i] = span.From
 			return err
 		})
 	}
 	err = fences.Wait()
-	return tenant.Span{From: slices.Max(from), ShardSize: first.ShardSize}, err
+	return tenant.Span{From: slices.Max(from), ShardSize: first.ShardSize, Spread: first.Spread}, err
 }
 
 // Resharded returns the tenant with a larger shard size than t has. If this copy knows of none, it gets the next
 // span from the tenant's partitions, so it works even while the catalog has no majority.
 func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	return c.BeginResharding(ctx, t, 0)
+}
+
+// BeginResharding is Resharded for whoever may set the first fence, and so chooses the span's Spread.
+func (c *Catalog) BeginResharding(ctx context.Context, t *tenant.Tenant, spread time.Duration) (*tenant.Tenant, error) {
 	if now, ok := c.Tenant(t.ID); ok && now.Layout.ShardSize() > t.Layout.ShardSize() {
 		if now.Generation != t.Generation {
 			return t.WithLayout(now.Layout), nil // The partitions will refuse the deleted tenant.
@@ -80,17 +91,17 @@ func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tena
 		return now, nil
 	}
 	select {
-	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Generation, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t) }):
+	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Generation, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t, spread) }):
 		return r.Val.(*tenant.Tenant), r.Err
 	case <-ctx.Done():
 		return nil, fmt.Errorf("its partitions have yet to agree on the new shard size: %w", context.Cause(ctx))
 	}
 }
 
-func (c *Catalog) reshard(t *tenant.Tenant) (*tenant.Tenant, error) {
+func (c *Catalog) reshard(t *tenant.Tenant, spread time.Duration) (*tenant.Tenant, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), fenceTimeout)
 	defer cancel()
-	span, err := NextSpan(ctx, t, c.cfg.Clock.Now(), c.fence)
+	span, err := NextSpan(ctx, t, c.cfg.Clock.Now(), spread, c.fence)
 	if err != nil {
 		return nil, err
 	}

@@ -300,7 +300,7 @@ func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	s := &t.Settings
 	c := quotaRequest{tenant: t.ID, generation: t.Generation, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
-		age := l.clock.Now().Sub(time.UnixMilli(span.From))
+		age := l.clock.Now().Sub(time.UnixMilli(span.End()))
 		if span.Overlaps(l.clock.Now()) {
 			c.maxSeries += s.MaxSeries
 		}

@@ -28,8 +28,8 @@ func (l *Limiter) otherHomes(layout tenant.Layout, s *model.Series) (homes []mod
 		at = s.Histograms[0].T
 	}
 	for i, span := range layout.Spans {
-		p := layout.Route(s.ID, span.From)
-		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].From || layout.Spans[i+1].Overlaps(l.clock.Now())
+		p := layout.Route(s.ID, span.End())
+		inUse := i == len(layout.Spans)-1 || at < layout.Spans[i+1].End() || layout.Spans[i+1].Overlaps(l.clock.Now())
 		if inUse && p != layout.Route(s.ID, at) && !slices.Contains(homes, p) {
 			homes = append(homes, p)
 		}

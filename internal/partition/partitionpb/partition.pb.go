@@ -31,7 +31,9 @@ type FenceEntry struct {
 	// The shard size that it is to have.
 	ShardSize uint32 `protobuf:"varint,3,opt,name=shard_size,json=shardSize,proto3" json:"shard_size,omitempty"`
 	// The earliest timestamp from which the new size may apply, in Unix milliseconds.
-	NotBefore     int64 `protobuf:"varint,4,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	NotBefore int64 `protobuf:"varint,4,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// From cluster version 12, over how many milliseconds after that the targets cross into the new size.
+	Spread        int64 `protobuf:"varint,5,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *FenceEntry) GetShardSize() uint32 {
 func (x *FenceEntry) GetNotBefore() int64 {
 	if x != nil {
 		return x.NotBefore
+	}
+	return 0
+}
+
+func (x *FenceEntry) GetSpread() int64 {
+	if x != nil {
+		return x.Spread
 	}
 	return 0
 }
@@ -536,6 +545,7 @@ type Fence struct {
 	ShardSize uint32                 `protobuf:"varint,2,opt,name=shard_size,json=shardSize,proto3" json:"shard_size,omitempty"`
 	// In Unix milliseconds.
 	From          int64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	Spread        int64 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +597,13 @@ func (x *Fence) GetShardSize() uint32 {
 func (x *Fence) GetFrom() int64 {
 	if x != nil {
 		return x.From
+	}
+	return 0
+}
+
+func (x *Fence) GetSpread() int64 {
+	if x != nil {
+		return x.Spread
 	}
 	return 0
 }
@@ -831,7 +848,7 @@ var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescrip
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
-	".internal/partition/partitionpb/partition.proto\x12\x12tidemark.partition\"\x88\x01\n" +
+	".internal/partition/partitionpb/partition.proto\x12\x12tidemark.partition\"\xa0\x01\n" +
 	"\n" +
 	"FenceEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12$\n" +
@@ -839,7 +856,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
 	"shard_size\x18\x03 \x01(\rR\tshardSize\x12\x1d\n" +
 	"\n" +
-	"not_before\x18\x04 \x01(\x03R\tnotBefore\"o\n" +
+	"not_before\x18\x04 \x01(\x03R\tnotBefore\x12\x16\n" +
+	"\x06spread\x18\x05 \x01(\x03R\x06spread\"o\n" +
 	"\vForgetEntry\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -870,12 +888,13 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x04head\x18\t \x01(\fR\x04head\x12\x1c\n" +
 	"\tdeletions\x18\n" +
 	" \x03(\fR\tdeletions\x12,\n" +
-	"\x12follows_empty_list\x18\v \x01(\bR\x10followsEmptyList\"R\n" +
+	"\x12follows_empty_list\x18\v \x01(\bR\x10followsEmptyList\"j\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\x12\x16\n" +
+	"\x06spread\x18\x04 \x01(\x03R\x06spread\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\x04\n" +

@@ -33,8 +33,8 @@ func readGap(r *codec.Reader) watermark.Gap {
 func FindGaps(ctx context.Context, o *watermark.Outlook, layout tenant.Layout, set *shard.Set, i int, buffer *shard.Samples) ([]watermark.Gap, error) {
 	var reshardings []int64
 	for n, span := range layout.Spans {
-		if n > 0 && span.From >= o.Tenant-watermark.History {
-			reshardings = append(reshardings, span.From)
+		if n > 0 && span.End() >= o.Tenant-watermark.History {
+			reshardings = append(reshardings, span.Crossing(set.ID(i)))
 		}
 	}
 	halves, from, to := set.Halves(i)

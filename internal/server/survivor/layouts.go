@@ -33,7 +33,7 @@ func (s *survivor) readLayouts(heads map[multiraft.Group]*shard.SavedList) error
 		for id, recorded := range heads[g].Spans {
 			var spans []tenant.Span
 			for _, span := range recorded {
-				spans = append(spans, tenant.Span{From: span.From, ShardSize: int(span.ShardSize)})
+				spans = append(spans, tenant.Span{From: span.From, ShardSize: int(span.ShardSize), Spread: span.Spread})
 			}
 			record, known := s.missedLayouts[id]
 			if !known {
@@ -77,7 +77,7 @@ func (s *survivor) missedFences(p model.Partition, pick func(id string) bool) (e
 			if !pick(id) || !slices.Contains(layout.Partitions()[:oldShardSize], p) {
 				continue
 			}
-			entry, err := partition.FenceEntry(id, oldShardSize, span.ShardSize, span.From)
+			entry, err := partition.FenceEntry(id, oldShardSize, span)
 			if err != nil {
 				return nil, err
 			}

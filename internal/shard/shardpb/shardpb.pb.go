@@ -480,6 +480,7 @@ type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"zigzag64,1,opt,name=from,proto3" json:"from,omitempty"`
 	ShardSize     uint32                 `protobuf:"varint,2,opt,name=shard_size,json=shardSize,proto3" json:"shard_size,omitempty"`
+	Spread        int64                  `protobuf:"varint,3,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +525,13 @@ func (x *Span) GetFrom() int64 {
 func (x *Span) GetShardSize() uint32 {
 	if x != nil {
 		return x.ShardSize
+	}
+	return 0
+}
+
+func (x *Span) GetSpread() int64 {
+	if x != nil {
+		return x.Spread
 	}
 	return 0
 }
@@ -841,11 +849,12 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12*\n" +
 	"\x05spans\x18\x06 \x03(\v2\x14.tidemark.shard.SpanR\x05spansB\r\n" +
-	"\v_generation\"9\n" +
+	"\v_generation\"Q\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x12R\x04from\x12\x1d\n" +
 	"\n" +
-	"shard_size\x18\x02 \x01(\rR\tshardSize\"\xff\x01\n" +
+	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x16\n" +
+	"\x06spread\x18\x03 \x01(\x03R\x06spread\"\xff\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x126\n" +

@@ -88,7 +88,7 @@ func (l *life) findNextLayout(t *team, narrow *tenant.Tenant, shardSize int, the
 		err      error
 	)
 	wider.Settings.Partitions = shardSize
-	l.block("wider "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), l.fence) }, func() {
+	l.block("wider "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), 0, l.fence) }, func() {
 		if err != nil {
 			return
 		}
@@ -115,7 +115,7 @@ func (l *life) fence(ctx context.Context, f catalog.Fence) (tenant.Span, error) 
 			)
 			l.send(r.life, func() {
 				r.block(key, 5*sec, func(ctx context.Context) {
-					span, err = r.machine.Fence(ctx, f.Tenant, f.OldShardSize, f.ShardSize, f.NotBefore)
+					span, err = r.machine.Fence(ctx, f.Tenant, f.OldShardSize, f.Proposal())
 				}, func() {
 					if err == nil {
 						r.send(l, func() { answer(span, nil) })
