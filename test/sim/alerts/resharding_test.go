@@ -47,6 +47,15 @@ func TestAReshardingBetweenTwoLosses(t *testing.T) {
 	}))
 }
 
+// TestSpreadReshardings has a tenant's targets move one by one, while anything else goes wrong.
+func TestSpreadReshardings(t *testing.T) {
+	sim.RunFewer(t, 10, []string{"series_handed_over"}, playing(func(w *world) {
+		w.spread = sim.Pick(w, 20*sec, 2*time.Minute)
+		w.After(70*sec+w.UpTo(20*sec), func() { reshard(w) })
+		w.script()
+	}))
+}
+
 // reshard acts as the balancer. It tries until the catalog has the shard size that the tenant is to have. It may die before it tells the catalog.
 func (t *team) reshard(shardSize int) {
 	w := t.w
@@ -88,7 +97,7 @@ func (l *life) findNextLayout(t *team, narrow *tenant.Tenant, shardSize int, the
 		err      error
 	)
 	wider.Settings.Partitions = shardSize
-	l.block("wider "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), 0, l.fence) }, func() {
+	l.block("wider "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), w.spread, l.fence) }, func() {
 		if err != nil {
 			return
 		}
@@ -98,7 +107,9 @@ func (l *life) findNextLayout(t *team, narrow *tenant.Tenant, shardSize int, the
 			w.Tell("tenant %s is resharded to %d from %v", t.id, span.ShardSize, w.when(span.From))
 			t.widest = &wider
 		}
-		routesAlike := func(a, b tenant.Span) bool { return a.From == b.From && a.ShardSize == b.ShardSize }
+		routesAlike := func(a, b tenant.Span) bool {
+			return a.From == b.From && a.ShardSize == b.ShardSize && a.Spread == b.Spread
+		}
 		w.Require(slices.EqualFunc(spans, t.widest.Layout.Spans[:len(spans)], routesAlike), "two layouts: %v and %v", spans, t.widest.Layout.Spans)
 		then(&wider)
 	})
@@ -140,7 +151,7 @@ func (t *team) settle(span int) {
 	}
 	var at int64
 	l := n.life
-	l.block(fmt.Sprint("settle ", t.id, span), sec, func(ctx context.Context) { at = l.marks.CaughtUp(ctx, listed, listed.Layout.Spans[span].From) }, func() {
+	l.block(fmt.Sprint("settle ", t.id, span), sec, func(ctx context.Context) { at = l.marks.CaughtUp(ctx, listed, listed.Layout.Spans[span].End()) }, func() {
 		if at != 0 && w.catalog.tenants[t.id] == listed {
 			w.Tell("tenant %s has caught up with its span %d", t.id, span)
 			settled := *listed

@@ -83,6 +83,8 @@ type world struct {
 	*sim.World
 	began time.Time
 	timer *time.Timer
+	// spread is that of every resharding.
+	spread time.Duration
 
 	nodes   []*node
 	lastID  rpc.NodeID
