@@ -97,6 +97,9 @@ func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int)
 	}
 	j.kept.rules = in.rulesFor(r, j.reserve)
 	j.kept.rules.PartSize = partSize
+	if r.Datadog && !r.Verbatim && j.kept.rules.Filter != nil {
+		j.kept.rules.Filter = &hostFilter{rules: in.containment.Filter(r.tenant), tenant: r.tenant, spelling: j.kept.rules}
+	}
 	err := j.builder.Decode(r.Decoder, plain, j.kept.rules)
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
@@ -130,6 +133,17 @@ func (in *Intake) reserveToStore(j *job, r *request, free int) error {
 	return j.resize(needed)
 }
 
+// heldUpFor returns how long ago a request reached the machine, if that is long, as after a pause of the node. What has no
+// time of its own is dated by that, or it would pass for newer than what its sender has written elsewhere meanwhile.
+func (in *Intake) heldUpFor(r *request) time.Duration {
+	// The kernel's times are too coarse to order requests that follow each other closely.
+	const least = time.Second
+	if held := in.clock.Mono() - r.reached; r.reached != 0 && held > least {
+		return held
+	}
+	return 0
+}
+
 func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	now := in.now().UnixMilli()
 	s := &r.tenant.Settings
@@ -145,7 +159,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		replicaLabel = "" // A rule is no half of a pair.
 	}
 	return decode.Rules{
-		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
+		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now - in.heldUpFor(r).Milliseconds(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
 		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, NormalizeDatadog: s.DatadogNormalizeNames, TagKeys: r.tenant.TagKeys,

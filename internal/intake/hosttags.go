@@ -29,30 +29,32 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 	// Calls follow that block, so the request is no part of a convoy.
 	r.Task.StepAside()
 	r.Task = nil
-	t, key := r.tenant, tenant.LearnedKey(a.Host)
-	stamps := in.stampsFor(r, a)
-	stamped := len(stamps) > 0
-	keys := a.Keys
-	if stamped {
-		keys.OfHosts = nil
+	// An Agent that has hung up may have been restarted with other tags since.
+	if r.CancelIfGone != nil {
+		if r.CancelIfGone(ctx); ctx.Err() != nil {
+			return unstoredTags(ctx.Err())
+		}
 	}
-	if err := in.noteKeys(ctx, t, keys); err != nil {
-		return unstoredTags(err)
+	t, stamps := r.tenant, in.stampsFor(r, a)
+	known := t.Learned[tenant.LearnedKey(a.Host)]
+	// A rule must see the tags of the points before the first stamp too, and a query must find those.
+	isJoined := len(stamps) == 0 || slices.ContainsFunc(t.Settings.LabelsInRules(), func(name string) bool { return slices.Contains(a.Keys.OfHosts, name) })
+	if err := in.noteAnnouncedKeys(ctx, r, a.Keys, isJoined); err != nil {
+		return err
 	}
-	known := t.Learned[key]
 	changes := t.Settings.DatadogHostTags && !slices.Equal(known.Tags, stamps)
 	// Once any host's tags are joined, each announcement is stored, since it may have to end an earlier one.
-	// So is one that changes stamps, for checkStamps.
-	joins := len(t.TagKeys.OfHosts) > 0 || changes || (!stamped && len(a.Keys.OfHosts) > 0)
+	// So is one that changes stamps, for checkStamps, and one that drop rules may be waiting for.
+	joins := t.TagKeys.HasHosts() || changes || (isJoined && len(a.Keys.OfHosts) > 0) || t.Settings.MetricRelabelConfigs != ""
 	if joins {
-		if err := in.storeAnnouncement(ctx, t, a); err != nil {
+		if err := in.storeAnnouncement(ctx, r, a); err != nil {
 			return err
 		}
 	}
-	restamps := changes || (stamped && (known.NeedsRenewal(in.now().UnixMilli()) || in.mustSetApart(known)))
+	restamps := changes || (len(stamps) > 0 && (known.NeedsRenewal(in.now().UnixMilli()) || in.mustSetApart(known)))
 	if restamps {
-		if err := in.restamp(ctx, r, a.Host, stamps, 0); err != nil {
-			return unstoredTags(err)
+		if err := in.restampAnnounced(ctx, r, a, stamps); err != nil {
+			return err
 		}
 	}
 	if now := in.now(); joins || restamps {
@@ -62,8 +64,27 @@ func (in *Intake) announce(ctx context.Context, a *decode.Announcement, r *reque
 	return nil
 }
 
+// restampAnnounced gives a host the stamps of an announcement that has been stored. If they find no room, its tags are joined.
+func (in *Intake) restampAnnounced(ctx context.Context, r *request, a *decode.Announcement, stamps []string) error {
+	if in.heldUpFor(r) > 0 {
+		rules := in.rulesFor(r, nil)
+		last, err := in.lastAnnounced(ctx, r, []string{a.Host})
+		if tags, hasAny := last[a.Host]; err != nil || (hasAny && !bytes.Equal(tags, decode.TagLabels(a.Tags, &rules))) {
+			return err // A later one has overtaken it.
+		}
+	}
+	err := in.restamp(ctx, r, a.Host, stamps, 0)
+	if !errors.Is(err, tenant.ErrLearnedFull) || len(stamps) == 0 {
+		return unstoredTags(err)
+	}
+	r.warning = fmt.Sprintf("the series of host %.200q are stored without its tags, which a token's selector will not see: %v", a.Host, err)
+	if err := in.noteAnnouncedKeys(ctx, r, a.Keys, true); err != nil || len(r.tenant.Learned[tenant.LearnedKey(a.Host)].Tags) == 0 {
+		return err
+	}
+	return unstoredTags(in.restamp(ctx, r, a.Host, nil, 0))
+}
+
 // stampsFor returns the tags that a host's series are to be stored with after an announcement. That is none, unless:
-//   - The cluster is not finalized, so that other nodes cannot join.
 //   - The host has these stamps already. Its series keep their labels until its tags change, which renames them anyway.
 //   - A drop rule, a retention rule or a token names one of the keys, and would pick other series without them.
 //
@@ -83,9 +104,10 @@ func (in *Intake) stampsFor(r *request, a *decode.Announcement) []string {
 }
 
 // storeAnnouncement may go a little beyond max_series, or a full tenant's hosts would lose their tags.
-func (in *Intake) storeAnnouncement(ctx context.Context, t *tenant.Tenant, a *decode.Announcement) error {
+func (in *Intake) storeAnnouncement(ctx context.Context, r *request, a *decode.Announcement) error {
 	const shareOfMaxSeries = 100
-	info := model.Series{Labels: a.Info, Points: []model.Point{{T: tenant.TagsApplyFrom(in.now().UnixMilli()), V: 1}}}
+	t, arrived := r.tenant, in.now().Add(-in.heldUpFor(r))
+	info := model.Series{Labels: a.Info, Points: []model.Point{{T: tenant.TagsApplyFrom(arrived.UnixMilli()), V: 1}}}
 	leftOut, err := in.writer.Write(ctx, t, []model.Series{info}, func(model.Labels) int { return 1 + t.Settings.MaxSeries/shareOfMaxSeries })
 	if err == nil && len(leftOut) > 0 {
 		err = errors.New("the tenant is over max_series")
@@ -93,9 +115,31 @@ func (in *Intake) storeAnnouncement(ctx context.Context, t *tenant.Tenant, a *de
 	return unstoredTags(err)
 }
 
+// noteAnnouncedKeys notes the keys of an announcement that queries need.
+func (in *Intake) noteAnnouncedKeys(ctx context.Context, r *request, keys tenant.TagKeys, isJoined bool) error {
+	if isJoined {
+		if err := in.noteHostKeys(ctx, r.tenant, keys.OfHosts); err != nil {
+			return unstoredTags(err)
+		}
+	}
+	return in.noteRepeated(ctx, keys.Repeated, r)
+}
+
+// noteHostKeys has queries take any label for a host's tag, once the keys no longer fit.
+func (in *Intake) noteHostKeys(ctx context.Context, t *tenant.Tenant, keys []string) error {
+	err := in.noteKeys(ctx, t, tenant.TagKeys{OfHosts: keys})
+	if errors.Is(err, tenant.ErrTooManyTagKeys) && !in.version().WritesV11() {
+		return in.noteKeys(ctx, t, tenant.TagKeys{Overflows: true})
+	}
+	return err
+}
+
 // noteKeys returns once queries know of some keys.
 func (in *Intake) noteKeys(ctx context.Context, t *tenant.Tenant, keys tenant.TagKeys) error {
-	if all, err := t.TagKeys.With(keys); err != nil || all.Len() == t.TagKeys.Len() {
+	if t.TagKeys.Covers(keys) {
+		return nil
+	}
+	if _, err := t.TagKeys.With(keys); err != nil {
 		return err
 	}
 	return in.learner.learn(ctx, t, func(ctx context.Context) error { return in.tags.NoteTagKeys(ctx, t, keys) })
@@ -133,7 +177,7 @@ func (in *Intake) noteImported(ctx context.Context, batch []model.Series, r *req
 	}
 	r.Task.StepAside()
 	r.Task = nil
-	return unstoredTags(in.noteKeys(ctx, r.tenant, keys))
+	return in.noteAnnouncedKeys(ctx, r, keys, true)
 }
 
 // unstoredTags returns what to tell the sender of an error, which may be nil.

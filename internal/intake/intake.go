@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/convoy"
@@ -151,7 +153,8 @@ type Intake struct {
 	workspaces    pools[workspace]
 
 	tags         TagCatalog
-	stored       StoredTimes
+	stored       Reader
+	awaited      *lru.Cache[awaitedHost, hostWait]
 	learner      learner
 	containment  Containment
 	noteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
@@ -292,7 +295,7 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		err = in.noteRepeated(ctx, j.builder.RepeatedKeys, r)
 	}
 	if err == nil && r.Datadog {
-		err = in.settleStamps(ctx, j, r)
+		err = in.settleDatadog(ctx, j, r)
 	}
 	if err == nil && r.Backfill && !r.Verbatim { // A restore brings the keys with its tenant.
 		err = in.noteImported(ctx, j.builder.Series, r)

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,6 +22,14 @@ const (
 type learner struct {
 	// busy has a *lesson by tenant, until its pause is over.
 	busy sync.Map
+	// full has the tenants that have just had no room for a host's stamps.
+	full sync.Map
+}
+
+// isFull spares the catalog a change for each flush of each host that will not fit.
+func (l *learner) isFull(t *tenant.Tenant) bool {
+	_, isFull := l.full.Load(t.ID)
+	return isFull
 }
 
 // A lesson is one change of the catalog.
@@ -51,7 +60,12 @@ func (l *learner) learn(ctx context.Context, t *tenant.Tenant, change func(conte
 	// Its failure is shared, so the change must not inherit what is left of one request's time.
 	applying, cancel := context.WithTimeout(context.WithoutCancel(ctx), learnTimeout)
 	defer cancel()
-	if own.err = change(applying); own.err != nil {
+	err := change(applying)
+	if errors.Is(err, tenant.ErrLearnedFull) {
+		l.full.Store(t.ID, true)
+		time.AfterFunc(pauseAfterFailure, func() { l.full.Delete(t.ID) })
+	} else if err != nil && !errors.Is(err, tenant.ErrTooManyTagKeys) { // A full table says nothing of other requests' changes.
+		own.err = err
 		close(own.done)
 		time.AfterFunc(pauseAfterFailure, func() { l.busy.Delete(t.ID) })
 		return own.err
@@ -60,7 +74,7 @@ func (l *learner) learn(ctx context.Context, t *tenant.Tenant, change func(conte
 		l.busy.Delete(t.ID)
 		close(own.done)
 	})
-	return nil
+	return err
 }
 
 // refreshHostTags gives a request the stamps that other nodes have taken, or that this one's copy of the catalog has lost in

@@ -11,12 +11,13 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/tenant/relabel"
 )
 
 // Containment applies a team's own rules to its series. See package containment.
 type Containment interface {
 	limits.Containment
-	Filter(*tenant.Tenant) decode.Filter
+	Filter(*tenant.Tenant) relabel.Filter
 	IsCurrent(*tenant.Tenant) bool
 }
 

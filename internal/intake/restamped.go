@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -38,7 +37,7 @@ func (in *Intake) noteFlush(r *request, b *decode.Builder) {
 		return
 	}
 	mayBeRenamed := b.SignHasOtherTags || (r.Pace == tenant.DatadogPace() && r.unconfirmed)
-	if len(t.Learned)+len(t.TagKeys.OfHosts) == 0 && !mayBeRenamed {
+	if len(t.Learned) == 0 && !t.TagKeys.HasHosts() && !mayBeRenamed {
 		return
 	}
 	r.flush = flush{hosts: map[string]bool{}, oldest: b.Oldest, newest: b.Newest}
@@ -106,13 +105,14 @@ func (in *Intake) endByStored(ctx context.Context, r *request) error {
 	}
 	// The request with the sign also answers for those of its flush that came before the host was stamped.
 	if f.metrics[decode.AgentsSign] {
-		return in.endByPeriods(ctx, r, periods, nil)
+		return in.endByPeriods(ctx, r, periods, nil, f.metrics)
 	}
-	return in.endByPeriods(ctx, r, periods, slices.Collect(maps.Keys(f.metrics)))
+	return in.endByPeriods(ctx, r, periods, slices.Collect(maps.Keys(f.metrics)), f.metrics)
 }
 
 // endByPeriods ends the series of some metrics, or with nil of all, that some hosts' changes of tags have renamed.
-func (in *Intake) endByPeriods(ctx context.Context, r *request, periods map[string][]succession.Period, metrics []string) error {
+// stamped is as in succession.Endings.
+func (in *Intake) endByPeriods(ctx context.Context, r *request, periods map[string][]succession.Period, metrics []string, stamped map[string]bool) error {
 	f, reach := &r.flush, tenant.RenamingLasts.Milliseconds()
 	byHost, err := in.readByHost(ctx, r, f.oldest-reach, f.newest+reach, slices.Collect(maps.Keys(periods)), metrics)
 	if err != nil {
@@ -120,7 +120,7 @@ func (in *Intake) endByPeriods(ctx context.Context, r *request, periods map[stri
 	}
 	var endings []model.Series
 	for host, own := range periods {
-		endings = append(endings, succession.Endings(byHost[host], own, f.oldest-reach/2, f.newest+reach/2)...)
+		endings = append(endings, succession.Endings(byHost[host], own, stamped, f.oldest-reach/2, f.newest+reach/2)...)
 	}
 	return in.endRenamed(ctx, r, endings)
 }
@@ -146,11 +146,7 @@ func periodsOf(stamps tenant.Learned, rules *decode.Rules) []succession.Period {
 		if p.Until = math.MaxInt64; i < len(stamps.Former) {
 			p.Until = stamps.Former[i].Until
 		}
-		for _, tag := range succession.TagsOf(decode.AnnouncementOf("", stamps.TagsOf(i), rules).Info) {
-			if key, isTag := strings.CutPrefix(tag.Key, model.HostTagPrefix); isTag {
-				p.Tags = append(p.Tags, succession.Tag{Key: key, Value: tag.Value})
-			}
-		}
+		p.Tags = succession.TagsOf(decode.TagLabels(stamps.TagsOf(i), rules))
 	}
 	return periods
 }

@@ -67,7 +67,7 @@ type Config struct {
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	// Tags and Stored are needed only for Datadog's formats.
 	Tags   TagCatalog
-	Stored StoredTimes
+	Stored Reader
 	// AllowFor is catalog.Catalog.AllowFor.
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
@@ -132,6 +132,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		noteRejected: s.cfg.NoteRejected,
 		tags:         s.cfg.Tags,
 		stored:       s.cfg.Stored,
+		awaited:      newAwaited(),
 		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}

@@ -25,14 +25,13 @@ import (
 //   - A series has the same labels whether or not its Agent adds the host's tags, once the Agent has been seen to.
 //   - A series that has been renamed ends where its successor begins, in whatever order they are stored. See restamped.go.
 
-// StoredTimes is query.Engine.StoredTimes.
-type StoredTimes func(ctx context.Context, tenant string, matchers []*labels.Matcher, minT, maxT int64) ([]model.Series, error)
+// A Reader is what the intake needs of a *query.Engine.
+type Reader interface {
+	StoredTimes(ctx context.Context, tenant string, matchers []*labels.Matcher, minT, maxT int64) ([]model.Series, error)
+	HostTags(ctx context.Context, tenant string, hosts []string, minT, maxT int64) (map[string][]model.Labels, error)
+}
 
-const (
-	storedTimeout = 3 * time.Second
-	// announcementLasts is hosttags.Reach.
-	announcementLasts = 24 * time.Hour
-)
+const storedTimeout = 3 * time.Second
 
 // stamping is what a request needs for its hosts' stamps.
 type stamping struct {
@@ -78,8 +77,14 @@ func (r *request) findAddedTags(plain []byte, j *job) {
 
 func isOf(host string, s *model.Series) bool { return string(s.Labels.Get(model.HostLabel)) == host }
 
-// settleStamps comes between the decoding of a request and its storing.
-func (in *Intake) settleStamps(ctx context.Context, j *job, r *request) error {
+// settleDatadog comes between the decoding of a request and its storing.
+func (in *Intake) settleDatadog(ctx context.Context, j *job, r *request) error {
+	if err := in.filterByHostTags(ctx, j, r); err != nil {
+		return err
+	}
+	if err := in.noteChecks(ctx, &j.builder, r); err != nil {
+		return err
+	}
 	if err := in.followAgent(ctx, j, r); err != nil {
 		return err
 	}
@@ -102,8 +107,8 @@ func (in *Intake) checkStamps(ctx context.Context, j *job, r *request) error {
 		return nil
 	}
 	announced, err := in.lastAnnounced(ctx, r, slices.Collect(maps.Keys(stamps)))
-	for host, info := range announced {
-		if !bytes.Equal(info, decode.AnnouncementOf(host, stamps[host], &j.kept.rules).Info) {
+	for host, tags := range announced {
+		if !bytes.Equal(tags, decode.TagLabels(stamps[host], &j.kept.rules)) {
 			return limits.Refuse(limits.Unavailable, time.Second, "the tags of host %.200q have changed, and this node cannot reach the catalog", host)
 		}
 	}
@@ -121,12 +126,12 @@ func (in *Intake) followAgent(ctx context.Context, j *job, r *request) error {
 	if len(tags) == 0 {
 		announced, err := in.lastAnnounced(ctx, r, []string{host})
 		if err != nil {
-			return err
+			return nil // The points have the same labels either way, and a later flush stamps the host.
 		}
 		tags = decode.AnnouncedTags(announced[host], rules)
 	}
-	info := decode.AnnouncementOf(host, tags, rules).Info
-	if len(tags) == 0 || slices.ContainsFunc(r.sent, func(sent model.Labels) bool { return !hasAll(sent, info) }) {
+	asLabels := decode.TagLabels(tags, rules)
+	if len(tags) == 0 || slices.ContainsFunc(r.sent, func(sent model.Labels) bool { return !hasAll(sent, asLabels) }) {
 		return nil
 	}
 	r.adding, r.added = host, append(slices.Clip(tags), tenant.AddedByAgent)
@@ -141,10 +146,10 @@ func (in *Intake) followAgent(ctx context.Context, j *job, r *request) error {
 	return unstoredTags(err)
 }
 
-// hasAll reports whether a series has each value of each tag of an announcement.
-func hasAll(series, info model.Labels) bool {
-	for name, values := range info.All() {
-		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && !decode.HasValues(series.Get(key), values) {
+// hasAll reports whether a series has each value of each of some tags.
+func hasAll(series, tags model.Labels) bool {
+	for key, values := range tags.All() {
+		if !decode.HasValues(series.Get(string(key)), values) {
 			return false
 		}
 	}
@@ -154,6 +159,9 @@ func hasAll(series, info model.Labels) bool {
 // restamp changes or renews a host's stamps. A change applies after its stored points, and after some that are yet to be.
 func (in *Intake) restamp(ctx context.Context, r *request, host string, stamps []string, unstored int64) error {
 	t, key := r.tenant, tenant.LearnedKey(host)
+	if _, isKnown := t.Learned[key]; !isKnown && in.learner.isFull(t) {
+		return tenant.ErrLearnedFull
+	}
 	// The host's clock may be fast.
 	newest := in.now().UnixMilli()
 	if known := t.Learned[key]; !slices.Equal(known.Tags, stamps) || in.mustSetApart(known) {
@@ -179,29 +187,38 @@ func (in *Intake) mustSetApart(l tenant.Learned) bool {
 	return len(l.Tags) > 0 && l.ApartFrom == 0
 }
 
-// lastAnnounced returns the series of model.HostInfoMetric that holds now, for those of some hosts that have one.
+// lastAnnounced returns the tags that hold now, for those of some hosts that have announced.
 func (in *Intake) lastAnnounced(ctx context.Context, r *request, hosts []string) (map[string]model.Labels, error) {
-	now := in.now()
-	found, err := in.readStored(ctx, r, now.Add(-announcementLasts).UnixMilli(), now.Add(limits.MaxAhead).UnixMilli(),
-		matchAny(model.MetricName, []string{model.HostInfoMetric}), matchAny(model.HostInfoLabel, hosts))
-	last, at := map[string]model.Labels{}, map[string]int64{}
-	for _, s := range found {
-		// The series are sorted, so a tie goes as it does in a query.
-		if host, t := string(s.Labels.Get(model.HostInfoLabel)), s.Points[len(s.Points)-1].T; t >= at[host] {
-			last[host], at[host] = s.Labels, t
-		}
+	// An announcement is dated a little ahead, and by another node's clock.
+	at := in.now().Add(limits.MaxAhead).UnixMilli()
+	all, err := in.hostTags(ctx, r, hosts, at, at)
+	last := map[string]model.Labels{}
+	for host, tags := range all {
+		last[host] = tags[len(tags)-1]
 	}
 	return last, err
 }
 
+func (in *Intake) hostTags(ctx context.Context, r *request, hosts []string, minT, maxT int64) (map[string][]model.Labels, error) {
+	return readAside(ctx, r, func(ctx context.Context) (map[string][]model.Labels, error) {
+		return in.stored.HostTags(ctx, r.Tenant, hosts, minT, maxT)
+	})
+}
+
 func (in *Intake) readStored(ctx context.Context, r *request, minT, maxT int64, matchers ...*labels.Matcher) ([]model.Series, error) {
+	return readAside(ctx, r, func(ctx context.Context) ([]model.Series, error) {
+		return in.stored.StoredTimes(ctx, r.Tenant, matchers, minT, maxT)
+	})
+}
+
+// readAside takes a request out of its convoy, since a read blocks.
+func readAside[T any](ctx context.Context, r *request, read func(context.Context) (T, error)) (found T, err error) {
 	r.Task.StepAside()
 	r.Task = nil
 	ctx, cancel := context.WithTimeout(ctx, storedTimeout)
 	defer cancel()
-	found, err := in.stored(ctx, r.Tenant, matchers, minT, maxT)
-	if err != nil {
-		return nil, limits.Refuse(limits.Unavailable, time.Second, "the series of a host whose tags may have changed cannot be read just now: %v", err)
+	if found, err = read(ctx); err != nil {
+		return *new(T), limits.Refuse(limits.Unavailable, time.Second, "the series of a host whose tags may have changed cannot be read just now: %v", err)
 	}
 	return found, nil
 }

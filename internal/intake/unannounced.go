@@ -1,12 +1,15 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/intake/succession"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -71,16 +74,19 @@ func (in *Intake) endUnannounced(ctx context.Context, r *request) error {
 	if err != nil || len(periods) == 0 {
 		return err
 	}
-	if err := in.noteRenamed(ctx, r, unnoted); err != nil {
-		return err
-	}
-	return in.endByPeriods(ctx, r, periods, nil)
+	unheard := in.noteRenamed(ctx, r, unnoted)
+	return cmp.Or(in.endByPeriods(ctx, r, periods, nil, nil), unheard)
 }
 
-// noteRenamed returns once the other nodes have heard.
+// noteRenamed returns once the other nodes have heard. If they cannot, a request of the first renamed flush must come again,
+// since the rest of that may go to a node that does not look. The retry then ends what that has renamed.
 func (in *Intake) noteRenamed(ctx context.Context, r *request, hosts tenant.LearnedLabels) error {
-	if len(hosts) == 0 || r.unconfirmed {
+	isOfThisFlush := func(l tenant.Learned) bool { return l.RenamedAt >= r.flush.oldest }
+	if len(hosts) == 0 || (r.unconfirmed && !slices.ContainsFunc(slices.Collect(maps.Values(hosts)), isOfThisFlush)) {
 		return nil
+	}
+	if r.unconfirmed {
+		return limits.Refuse(limits.Unavailable, time.Second, "a host's tags have changed, and this node cannot reach the catalog to tell the others")
 	}
 	err := in.learner.learn(ctx, r.tenant, func(ctx context.Context) error { return in.tags.Learn(ctx, r.tenant, hosts, in.now().UnixMilli()) })
 	if err != nil {

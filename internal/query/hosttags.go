@@ -121,16 +121,20 @@ func (r *read) joinTags(ctx context.Context, tasks []scan.Task) ([]scan.Task, er
 	if all.Len() == 0 {
 		return tasks, nil
 	}
-	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
+	minT, maxT, listsNames := int64(math.MaxInt64), int64(math.MinInt64), false
 	for _, t := range tasks {
 		named = append(append(named, tenant.NamesIn(t.Matchers)...), t.Label)
 		if t.Kind == scan.LabelNames {
-			named = append(named, all.OfHosts...)
+			named, listsNames = append(named, all.OfHosts...), true
 		}
 		minT, maxT = min(minT, t.MinT), max(maxT, t.MaxT)
 	}
 	isUnused := func(key string) bool { return !slices.Contains(named, key) || key == r.replicaLabel() }
-	hosts, err := r.readHosts(ctx, slices.DeleteFunc(slices.Clone(all.OfHosts), isUnused), minT, maxT)
+	wanted := slices.DeleteFunc(slices.Clone(named), func(key string) bool { return isUnused(key) || !all.IsOfHosts(key) })
+	if listsNames && all.Overflows {
+		wanted = []string{hosttags.AllKeys}
+	}
+	hosts, err := r.readHosts(ctx, slices.Compact(slices.Sorted(slices.Values(wanted))), tasks, minT, maxT)
 	keys := tenant.TagKeys{OfHosts: slices.Sorted(slices.Values(hosts.Keys())), Repeated: slices.DeleteFunc(slices.Clone(all.Repeated), isUnused)}
 	for i := range tasks {
 		if t := &tasks[i]; t.Kind != scan.Cardinality {

@@ -15,7 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment, stored intake.StoredTimes) *intake.Writer {
+func (n *node) assembleWrites(metadataService *metadata.Service, containment intake.Containment, stored intake.Reader) *intake.Writer {
 	cluster := n.catalog.Cluster()
 	rejections := &serieslimit.Register{Catalog: n.catalog, Clock: n.time}
 	noteRejected := func(ctx context.Context, t *tenant.Tenant, r tenant.Rejection) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -23,41 +24,79 @@ type TagKeys struct {
 	OfHosts []string `json:"of_hosts,omitempty"`
 	// Repeated are those for which a series or a host has had several values.
 	Repeated []string `json:"repeated,omitempty"`
+
+	// These are from cluster version 12.
+
+	// Overflows says that hosts have announced keys which OfHosts had no room for. Any label may then be a host's tag.
+	Overflows bool `json:"overflows,omitempty"`
+	// Checks are the names of the tenant's service checks, and SharedChecks those that a metric has too.
+	Checks       []string `json:"checks,omitempty"`
+	SharedChecks []string `json:"shared_checks,omitempty"`
 }
 
-// Len counts the entries of both lists.
-func (k TagKeys) Len() int { return len(k.OfHosts) + len(k.Repeated) }
+// Len counts what a query must know of. It only grows.
+func (k TagKeys) Len() int {
+	if k.Overflows {
+		return len(k.OfHosts) + len(k.Repeated) + 1
+	}
+	return len(k.OfHosts) + len(k.Repeated)
+}
+
+// IsZero reports whether nothing has been noted.
+func (k TagKeys) IsZero() bool { return k.Len()+len(k.Checks)+len(k.SharedChecks) == 0 }
+
+// Covers reports whether With would add nothing that matters.
+func (k TagKeys) Covers(other TagKeys) bool {
+	hasAll := func(sorted, some []string) bool {
+		return !slices.ContainsFunc(some, func(key string) bool { return !isAmong(sorted, key) })
+	}
+	return (k.Overflows || (!other.Overflows && hasAll(k.OfHosts, other.OfHosts))) &&
+		hasAll(k.Repeated, other.Repeated) && hasAll(k.Checks, other.Checks) && hasAll(k.SharedChecks, other.SharedChecks)
+}
+
+func isAmong(sorted []string, key string) bool {
+	_, found := slices.BinarySearch(sorted, key)
+	return found
+}
 
 // Bytes is about the size of their JSON. It decides what applying a change of the catalog does, so it must not change.
 func (k TagKeys) Bytes() (bytes int) {
-	for _, key := range slices.Concat(k.OfHosts, k.Repeated) {
+	for _, key := range slices.Concat(k.OfHosts, k.Repeated, k.Checks, k.SharedChecks) {
 		bytes += jsonBytes(key) + len(`"",`)
 	}
 	return bytes
 }
 
-// IsOfHosts reports whether a key is among OfHosts.
+// IsOfHosts reports whether a label may be a host's tag.
 func (k TagKeys) IsOfHosts(key string) bool {
-	_, found := slices.BinarySearch(k.OfHosts, key)
-	return found
+	return isAmong(k.OfHosts, key) || (k.Overflows && key != "" && key != model.HostLabel && !strings.HasPrefix(key, "__"))
 }
+
+// HasHosts reports whether any label may be a host's tag.
+func (k TagKeys) HasHosts() bool { return len(k.OfHosts) > 0 || k.Overflows }
 
 // IsRepeated reports whether a key is among Repeated.
-func (k TagKeys) IsRepeated(key string) bool {
-	_, found := slices.BinarySearch(k.Repeated, key)
-	return found
-}
+func (k TagKeys) IsRepeated(key string) bool { return isAmong(k.Repeated, key) }
 
-// Has reports whether a key is in either list.
+// Has reports whether a matcher on a label may mean more than a comparison with the stored one.
 func (k TagKeys) Has(key string) bool { return k.IsOfHosts(key) || k.IsRepeated(key) }
+
+// IsCheck reports whether a name is among Checks.
+func (k TagKeys) IsCheck(name string) bool { return isAmong(k.Checks, name) }
+
+// IsSharedCheck reports whether a name is among SharedChecks.
+func (k TagKeys) IsSharedCheck(name string) bool { return isAmong(k.SharedChecks, name) }
 
 // With returns the keys of both, or ErrTooManyTagKeys. The other's lists may be in any order.
 func (k TagKeys) With(other TagKeys) (TagKeys, error) {
 	union := func(a, b []string) []string {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 	}
-	both := TagKeys{union(k.OfHosts, other.OfHosts), union(k.Repeated, other.Repeated)}
-	if max(len(both.OfHosts), len(both.Repeated)) > MaxTagKeys {
+	both := TagKeys{
+		OfHosts: union(k.OfHosts, other.OfHosts), Repeated: union(k.Repeated, other.Repeated), Overflows: k.Overflows || other.Overflows,
+		Checks: union(k.Checks, other.Checks), SharedChecks: union(k.SharedChecks, other.SharedChecks),
+	}
+	if max(len(both.OfHosts), len(both.Repeated), len(both.Checks), len(both.SharedChecks)) > MaxTagKeys {
 		return k, ErrTooManyTagKeys
 	}
 	return both, nil
@@ -76,10 +115,13 @@ func (e *TagKeyError) Error() string {
 	return fmt.Sprintf("the Datadog tag %q has several values in some of this tenant's series, which only a query tells apart; select them by other labels", e.Key)
 }
 
-// Check returns a *TagKeyError if a label has the name of one of the keys.
+// Check returns a *TagKeyError if a label has the name of a listed key. It allows the host's, which is what is left to select by.
 func (k TagKeys) Check(names []string) error {
-	if i := slices.IndexFunc(names, k.Has); i >= 0 {
-		return &TagKeyError{names[i], k.IsOfHosts(names[i])}
+	isListed := func(name string) bool {
+		return name != model.HostLabel && (isAmong(k.OfHosts, name) || k.IsRepeated(name))
+	}
+	if i := slices.IndexFunc(names, isListed); i >= 0 {
+		return &TagKeyError{names[i], isAmong(k.OfHosts, names[i])}
 	}
 	return nil
 }
@@ -107,7 +149,7 @@ func (s *Settings) LabelsInRules() []string {
 // being stored without env. Unless it names them, it also spares the announcements, which the series that stay need.
 func (k TagKeys) SparingHosts(selector []*labels.Matcher) [][]*labels.Matcher {
 	namesMetric := func(m *labels.Matcher) bool { return m.Name == model.MetricName && m.Type == labels.MatchEqual }
-	if len(k.OfHosts) > 0 && !slices.ContainsFunc(selector, namesMetric) {
+	if k.HasHosts() && !slices.ContainsFunc(selector, namesMetric) {
 		selector = append(slices.Clip(selector), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricName, model.HostInfoMetric))
 	}
 	tagged := slices.Clone(selector)

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-A Datadog service check and a gauge of one name share a series, with 2xx and no warning. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Release 0.4.0 discarded checks, so this begins with the upgrade, in tenants that
 ## The same mistake elsewhere
 
 In a tenant without `datadog_normalize_names` neither has any variant. A variant alone would refuse one of the two for good. Give checks a name space of their own, by a prefix or a suffix, before a release stores them.
+
+## The fix
+
+The catalog lists a tenant's checks. When a metric comes with one of those names, that is noted before the metric is stored, and the check [gets the prefix `service_check.`](../one-source-of-host-tags.md) from then on. What it had stored until then stays in the metric's series, and answers about the last ten minutes of that warn. No other check is renamed.
+
+## The test
+
+`TestAServiceCheckGivesWayToAMetricOfItsName` in `test/cluster`.

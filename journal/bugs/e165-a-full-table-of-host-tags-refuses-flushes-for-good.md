@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Crashes and hangs
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-Once a tenant's table of host tags is full, a new Datadog host's flushes get 503 for good. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ An announcement that needs a stamp, because a rule names its key, gets the same 
 `noteTagKeys` returns `ErrTooManyTagKeys` bare too. Make every error of `applyAttempt` but `errVoid` a refusal.
 
 Beware: `learner.learn` gives one change's error to all of the tenant's requests for 5 s. Once this error arrives, `noteRepeated` would answer an unrelated flush with 400.
+
+## The fix
+
+Every error of a change that the catalog has applied is now a refusal. A full table is no longer passed on to the tenant's other requests, and for five seconds a node proposes no further new host. An announcement whose stamps do not fit gets 202 and a warning. Its tags are joined, and drop rules get them from [one source of tags](../one-source-of-host-tags.md).
+
+## The test
+
+`TestAFullTableOfStampsRefusesNoSample` in `test/cluster`.

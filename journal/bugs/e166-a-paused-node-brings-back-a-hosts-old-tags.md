@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-A node that wakes from a pause gives a Datadog host its former tags again. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ The first node wakes, reads the abandoned request, and stores it with the presen
 ## The same mistake elsewhere
 
 `restamp` would rename a stamped host's series in the same way. Undated Influx lines and service checks also get the time of reading. Date all of these by when they reached the machine, which `request.reached` has, and drop an announcement whose sender has gone.
+
+## The fix
+
+An announcement whose sender has hung up is dropped. One that was held up for over a second is dated by when it reached the machine, and changes no stamps if a later one has overtaken it. Undated lines and service checks get that time too.
+
+## The test
+
+`TestAnAnnouncementThatLayInAPausedNodeBringsBackNoTags` in `test/cluster`. It keeps the connection open, as a load balancer may.

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-While the bucket is down, some Datadog hosts cannot write their current samples. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +24,11 @@ With `--block-duration 5s`, by hand, the same befell a brand-new host, and a run
 ## The same mistake elsewhere
 
 `checkStamps` uses the same read, and E168 is its twin in queries. Read the newest announcements first, and stop at the first one. A live Agent's is about half an hour old at most.
+
+## The fix
+
+The intake asks [one source of tags](../one-source-of-host-tags.md), which reads the last 90 minutes first. If the read fails all the same, the flush is stored, and a later one stamps the host.
+
+## The test
+
+`TestANodeThatHasKeptNothingNeedsTheBucketOnlyForHostsThatHaveNotAnnouncedLately` in `internal/query` has the read.

@@ -6,11 +6,11 @@ Harm: Lost pages
 
 Cause: Guesses at intake
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-While the bucket is down, alerts that name a Datadog host tag stop. No test shows it yet.
+While the bucket is down, an alert that names a Datadog host tag still waits if its node has restarted or the tenant has had a late write, and the alert selects a host that is new or has not announced for 90 minutes.
 
 ## How it showed
 
@@ -34,3 +34,11 @@ A node reads the day's announcements anew every ten minutes, and after any chang
 ## The same mistake elsewhere
 
 E167 is the same read in the write path. A restart during the outage should do it too. Keep the older history while the bucket is down, and need older blocks only for hosts without a later announcement.
+
+## What has been fixed
+
+A node [adds to the announcements that it has kept](../one-source-of-host-tags.md), whatever settings change, and reads the day again only if old points have. If that read fails, it goes on where each selected host has announced lately. `TestAQueryByAHostsTagGoesOnWhileTheBucketIsDown` and `TestANodeThatHasKeptNothingNeedsTheBucketOnlyForHostsThatHaveNotAnnouncedLately` in `internal/query` show both.
+
+## What is left
+
+Only the bucket knows whether such a host announced other tags some hours ago, so the answer is rightly marked. Keeping a day of announcements on the replicas' disks would end that. `TestAQueryByANewHostsTagGoesOnWhileTheBucketIsDown` is marked as expected to fail.

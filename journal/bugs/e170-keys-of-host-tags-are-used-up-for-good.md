@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-The 512 keys of host tags count for all time, so a host with two tags can lose both. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Every later announcement with a new key fares the same. Deleting all of `datadog
 `Repeated` never shrinks either. One Datadog series with a host and a different `host:` tag puts `host` there, and `tidemark delete '{host="a"}'` then gets 400 (seen once, by hand), though the manual says "Select by `host`".
 
 Store the tags whose keys fit, and warn of the rest. Date each key, and forget it with its last announcement.
+
+## The fix
+
+Once a key finds no room, the catalog notes only that, and [queries take any label for a host's tag](../one-source-of-host-tags.md). The announcement is stored whole. A selector may always name `host`, even if some series has had two values for it.
+
+## The test
+
+`TestAHostKeepsItsTagsThoughItsTenantHasHadTooManyKeys` in `test/cluster`, and `TestAKeyThatFoundNoRoomIsJoinedAllTheSame` in `internal/query`.

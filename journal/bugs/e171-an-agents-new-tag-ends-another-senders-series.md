@@ -6,11 +6,11 @@ Harm: Wrong answers
 
 Cause: Guesses at intake
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-A Datadog Agent's change of tags ends a live series of another sender. No test shows it yet.
+A Datadog Agent's change of a tag can still end another sender's live series on that host until its next sample, if a series that differs only in that tag begins just then.
 
 ## How it showed
 
@@ -32,3 +32,11 @@ Tidemark writes a stale marker into the blue program's series, which has neither
 ## The same mistake elsewhere
 
 `endByStored` does the same for a stamped host, and so can end OTLP's and Influx's series too (by reading). End only series that came through Datadog's routes, and use that last case only where stamps really merge two series.
+
+## What has been fixed
+
+A series was ended because stamps would merge it with a twin, whoever had sent it. That now applies only to the metrics that the request at hand has stored with stamps. `TestAnAgentsChangeOfTagsEndsNoSeriesOfAnotherSender` in `test/cluster` shows it.
+
+## What is left
+
+A twin that begins after a series' last point is taken for its successor. Stored series do not say by which route they came, and the Agent's own series must answer for the other requests of its flush. `TestAnotherSendersNewSeriesEndsNoneOfItsOwn` in `internal/intake/succession` is marked as expected to fail.

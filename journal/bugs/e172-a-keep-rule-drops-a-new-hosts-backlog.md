@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-A rule that keeps `env=prod` drops a new production host's backlog, with 202. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ The host is stamped so that the rule sees `env`. But `Learned.Announce` in inter
 ## The same mistake elsewhere
 
 A `drop` rule lets such points through, and a token's selector or a retention rule misjudges them (by reading). Let rules see the tags that a query would give. Before a host's first announcement, answer 503 and drop nothing.
+
+## The fix
+
+Drop rules now ask [one source of tags](../one-source-of-host-tags.md) for a series that lacks a label which they read. Before an Agent's first announcement its flush gets 503. The keys of a host that is stamped for a rule are noted too, so queries find its early points, and retention rules spare them.
+
+## The test
+
+`TestADropRuleSeesTheTagsOfPointsFromBeforeTheirAnnouncement` in `test/cluster`.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-A drop rule on `_default` may name a host tag, and then drops the hosts that it should keep. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Sure. `checkTagKeys` in `internal/cluster/catalog/tagkeys.go` looks only at `s.t
 By reading, setting a tenant's own rules to `null` passes too, since the check applies the change to the built-in defaults and not to the template. A retention rule on `_default` is also accepted, but `SparingHosts` kept it harmless in a run.
 
 Fix: after any change of settings, compare the labels in force before and after, for each tenant that has `TagKeys`. Or let drop rules spare hosts as retention rules do.
+
+## The fix
+
+`checkTagKeys` now looks at every tenant that a change gives other rules, whether by the template or by a `null`. If such a rule comes into force all the same, as by a restore, it sees the tags from [one source of tags](../one-source-of-host-tags.md).
+
+## The test
+
+`TestNoTenantInheritsADropRuleThatNamesItsHostsTag` in `test/cluster`.

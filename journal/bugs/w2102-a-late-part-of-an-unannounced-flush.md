@@ -2,13 +2,9 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
+It is what [W600](w600-a-flush-before-its-announcement.md) has left, and was found by reading.
 
-Cause: Series that have ended
-
-**This bug is open in part.** It is what [W600](w600-a-flush-before-its-announcement.md) has left, and was found by reading.
-
-## Known issue
+## How it showed
 
 A Datadog Agent that flushes new tags in several requests before announcing them can double a sum until its next flush, if the first request reaches a node that is cut off from the catalog and a later one reaches a node that is not. The same can happen if an upgrade is finalized between the two, or during either state if a proxy removes the Agent's headers.
 
@@ -16,7 +12,7 @@ A Datadog Agent that flushes new tags in several requests before announcing them
 
 The request with the Agent's own series cannot note the renaming in the catalog, so the requests that come after it do not look for the series that they end.
 
-## What has been fixed
+## The first fixes
 
 | Case | Fix | Test |
 |---|---|---|
@@ -27,14 +23,8 @@ A request looks only if all its series of a host share a tag that is no stamp, a
 
 Our first test without the catalog got only 503, before the fix too. Its renamed series were the tenant's first with two values for a key, and such a request waits for the catalog.
 
-## What is left
+## The last fix
 
-A node that has the catalog cannot know that another lacked it. `TestALatePartOfAnUnannouncedFlushDoublesNoSumThoughOnlyItsNodeHasTheCatalog` is marked as expected to fail.
+A node that has the catalog cannot know that another lacked it. So a request of the first renamed flush gets 503 from a node that cannot note the renaming, once it is stored and has ended what it finds. The Agent's retry ends what the rest of the flush has renamed meanwhile. Until that retry the sum can be too high, but the refusal holds the tenant's alerts.
 
-| Option | Why not |
-|---|---|
-| Refuse the first request until it can be noted | Its node cannot tell its own cut from a lost majority, in which the Agent could not write at all |
-| Have every request look | It costs a healthy cluster reads |
-| Have the first node make the note, and look again, once it has the catalog | It leaves the sum doubled for as long as the cut lasts |
-
-A fix is possible, since the stored points have all the evidence. The note could go to the other nodes directly, or through the host's partition. That has not been built.
+We had turned that down, because an Agent could not write at all without a majority of the catalog. Only that one flush is refused, and its points are stored. `TestALatePartOfAnUnannouncedFlushDoublesNoSumThoughOnlyItsNodeHasTheCatalog` in `test/cluster` shows it.

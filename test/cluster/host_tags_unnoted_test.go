@@ -2,23 +2,30 @@ package cluster
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func datadogAgentAt(t *testing.T, url string, headers ...string) datadogTeam {
 	return datadogTeam{t, url, append(headers, "User-Agent", "datadog-agent/7.60.0")}
 }
 
-// flushUnannounced has an Agent that has added release:1 send its own series with release:2, and then the rest of that flush.
-func flushUnannounced(first, second datadogTeam, at int64) {
-	first.send("/api/v1/series", fmt.Sprintf(
-		`{"series": [{"metric": "datadog.agent.running", "host": "a", "tags": ["release:2", "version:7.60.0"], "points": [[%d, 1]]}]}`, at))
-	second.flush("a", at, "release:2")
+// signWithNewTag is the first request of a flush, of an Agent that has added release:1 until then.
+func signWithNewTag(at int64) string {
+	return fmt.Sprintf(`{"series": [{"metric": "datadog.agent.running", "host": "a", "tags": ["release:2", "version:7.60.0"], "points": [[%d, 1]]}]}`, at)
+}
+
+// putOff sends a request until it has been stored, and is refused only because the other nodes cannot be told.
+func (d datadogTeam) putOff(body string) {
+	eventually(d.t, func(t *assert.CollectT) {
+		a := call("POST", d.url+"/datadog/api/v1/series", body, d.headers...)
+		require.Equal(t, http.StatusServiceUnavailable, a.status)
+		require.Contains(t, a.body, "to tell the others")
+	})
 }
 
 // beginAgentAndCutCatalog returns the time of the next flush. The node that is cut off refuses its renaming until its lease has run out.
@@ -37,7 +44,8 @@ func TestALatePartOfAnUnannouncedFlushDoublesNoSumWithoutTheCatalog(t *testing.T
 	nodes := start(t, 3).Nodes
 	healthy, cut := datadogAgentAt(t, nodes[0].URL), datadogAgentAt(t, nodes[1].URL)
 	at := beginAgentAndCutCatalog(healthy, cut)
-	flushUnannounced(cut, cut, at)
+	cut.putOff(signWithNewTag(at))
+	cut.putOff(fmt.Sprintf(`{"series": [{"metric": "queue", "host": "a", "tags": ["release:2"], "points": [[%d, 50]]}]}`, at))
 	require.Equal(t, "50", healthy.sum("queue", at), "both series count")
 
 	cut.flush("a", at+1, "release:2", "program:other")
@@ -46,12 +54,11 @@ func TestALatePartOfAnUnannouncedFlushDoublesNoSumWithoutTheCatalog(t *testing.T
 
 func TestALatePartOfAnUnannouncedFlushDoublesNoSumThoughOnlyItsNodeHasTheCatalog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "W2102", "both series count") {
-		return
-	}
 	nodes := start(t, 3).Nodes
 	healthy, cut := datadogAgentAt(t, nodes[0].URL), datadogAgentAt(t, nodes[1].URL)
 	at := beginAgentAndCutCatalog(healthy, cut)
-	flushUnannounced(cut, healthy, at)
+	cut.putOff(signWithNewTag(at))
+	healthy.flush("a", at, "release:2")
+	healthy.send("/api/v1/series", signWithNewTag(at)) // The Agent's retry.
 	require.Equal(t, "50", healthy.sum("queue", at), "both series count")
 }

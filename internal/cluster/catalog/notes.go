@@ -25,7 +25,7 @@ type Notes struct {
 
 // IsEmpty reports whether there is nothing to adopt.
 func (n Notes) IsEmpty() bool {
-	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned)+n.TagKeys.Len() == 0 && !n.Expiring
+	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned) == 0 && n.TagKeys.IsZero() && !n.Expiring
 }
 
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
@@ -69,8 +69,8 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 			return err
 		}
 	}
-	if notes.TagKeys.Len() > 0 {
-		if err := c.Apply(ctx, Change{NoteTagKeys: &NoteTagKeys{t.ID, t.Generation, notes.TagKeys}}); err != nil {
+	if !notes.TagKeys.IsZero() {
+		if err := c.NoteTagKeys(ctx, t, notes.TagKeys); err != nil {
 			return err
 		}
 	}

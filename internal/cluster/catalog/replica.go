@@ -85,8 +85,10 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if refusal := r.state.applyAttempt(a); refusal != nil {
+	if refusal := r.state.applyAttempt(a); errors.Is(refusal, errVoid) {
 		return refusal, nil
+	} else if refusal != nil {
+		return invalid("%v", refusal), nil // Any other error would pass for a failed call, and be sent again.
 	}
 	r.recent.add(entry)
 	close(r.changed)

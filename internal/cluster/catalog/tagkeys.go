@@ -26,8 +26,11 @@ func (s *state) noteTagKeys(c NoteTagKeys) (err error) {
 	return s.setTenant(c.Tenant, record)
 }
 
-// NoteTagKeys returns once every later query will know of the keys. It needs cluster version 11.
+// NoteTagKeys returns once every later query will know of the keys.
 func (c *Catalog) NoteTagKeys(ctx context.Context, t *tenant.Tenant, keys tenant.TagKeys) error {
+	if c.Versions().Current.WritesV11() {
+		keys = keys.InV11()
+	}
 	if err := c.Apply(ctx, Change{NoteTagKeys: &NoteTagKeys{t.ID, t.Generation, keys}}); err != nil {
 		return err
 	}
@@ -60,22 +63,28 @@ func (c *Catalog) CheckSelector(token Token) error {
 	return nil
 }
 
-// checkTagKeys refuses a change that has a tenant's retention rules or drop rules name one more of its TagKeys.
+// checkTagKeys refuses a change after which some tenant's retention rules or drop rules name one more of its TagKeys.
 func (s *state) checkTagKeys(c *Configure) error {
-	t := s.tenants[c.Tenant]
-	if t == nil || t.TagKeys.Len() == 0 || c.Restored {
-		return nil
-	}
 	for _, name := range []string{"retention_rules", "metric_relabel_configs"} {
-		if c.Overrides[name] == nil {
+		if _, isChanged := c.Overrides[name]; !isChanged || c.Restored {
 			continue
 		}
-		// Settings that are not valid are refused when the change is applied.
-		next, _ := tenant.Defaults().With(tenant.Overrides{name: c.Overrides[name]}.Merge(nil))
-		before := t.Settings.LabelsInRules()
-		added := slices.DeleteFunc(next.LabelsInRules(), func(label string) bool { return slices.Contains(before, label) })
-		if err := t.TagKeys.Check(added); err != nil {
-			return invalid("%s: %v", name, err)
+		// A tenant's own null gives it the template's rules. Settings that are not valid are refused when the change is applied.
+		rules := tenant.Overrides{name: c.Overrides[name]}.Merge(nil)
+		if c.Tenant != tenant.Template && len(rules) == 0 && s.Template[name] != nil {
+			rules = tenant.Overrides{name: s.Template[name]}
+		}
+		next, _ := tenant.Defaults().With(rules)
+		names := next.LabelsInRules()
+		for id, t := range s.tenants {
+			if t.TagKeys.Len() == 0 || (id != c.Tenant && (c.Tenant != tenant.Template || t.Overrides[name] != nil)) {
+				continue
+			}
+			before := t.Settings.LabelsInRules()
+			added := slices.DeleteFunc(slices.Clone(names), func(label string) bool { return slices.Contains(before, label) })
+			if err := t.TagKeys.Check(added); err != nil {
+				return invalid("%s: tenant %s: %v", name, id, err)
+			}
 		}
 	}
 	return nil

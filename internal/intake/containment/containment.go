@@ -19,7 +19,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
-	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -126,7 +125,7 @@ func (s *Service) judge(t *tenant.Tenant) *relabel.Judge {
 }
 
 // Filter returns the filter for one request of a tenant, or nil if the tenant drops nothing.
-func (s *Service) Filter(t *tenant.Tenant) decode.Filter {
+func (s *Service) Filter(t *tenant.Tenant) relabel.Filter {
 	if judge := s.judge(t); judge != nil {
 		return &filter{judge, stopwatch{Context: context.Background(), clock: s.cfg.Clock}}
 	}
@@ -142,11 +141,11 @@ func (s *Service) IsCurrent(t *tenant.Tenant) bool {
 }
 
 type filter struct {
-	judge *relabel.Judge
+	*relabel.Judge
 	watch stopwatch
 }
 
-func (f *filter) Drops(series model.Labels) (bool, error) { return f.judge.Drops(&f.watch, series) }
+func (f *filter) Drops(series model.Labels) (bool, error) { return f.Judge.Drops(&f.watch, series) }
 
 // A stopwatch is a context that ends after filterTime of matching. It needs no timer, since matching calls Err every
 // few milliseconds at most. A longer gap was spent on something else, such as storing an earlier part of the request.

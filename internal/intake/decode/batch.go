@@ -157,6 +157,8 @@ type findings struct {
 	Announced *Announcement
 	// RepeatedKeys are the keys of Datadog's tags that have had several values, and that Rules.TagKeys lacks.
 	RepeatedKeys []string
+	// NewChecks are the names of service checks that Rules.TagKeys lacks, and SharedChecks those of metrics that it has as checks.
+	NewChecks, SharedChecks []string
 	// Unnormalized, unless empty, warns of a name or a tag that Datadog would spell in another way.
 	Unnormalized string
 	// MayAddTags, unless empty, is a host whose AgentsSign may have the host's tags, and that is not yet stamped for that.

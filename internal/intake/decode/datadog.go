@@ -27,6 +27,7 @@ type datadogSeries struct {
 	kind         uint64
 	interval     float64 // in seconds
 	tags         []pair
+	isCheck      bool
 	// spelling adds up the hashes of what has been respelt.
 	spelling uint64
 	ofHost   hostLabels
@@ -80,6 +81,7 @@ func (s *datadogSeries) isDelta() bool {
 // describe must come between a series' tags and its points.
 func (s *datadogSeries) describe(kind model.MetricType) {
 	s.metric = s.spell(s.metric, normalizeName)
+	s.keepCheckApart()
 	s.b.AddMetadata(model.Metadata{Metric: s.metric, Unit: s.unit, Type: kind})
 	sent := len(s.tags)
 	if s.tags = joinTags(s.tags); len(s.tags) < sent {

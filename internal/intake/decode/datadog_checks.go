@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
+	"unicode/utf8"
+	"unsafe"
 
 	"github.com/mailru/easyjson/jlexer"
 )
@@ -36,7 +39,7 @@ func DatadogChecks(body []byte, b *Builder) error {
 func (s *datadogJSON) readCheck() {
 	s.reset()
 	in, seconds, status := &s.in, 0.0, math.NaN()
-	in.mistyped = false
+	in.mistyped, s.isCheck = false, true
 	in.object(func(key string) {
 		switch key {
 		case "check":
@@ -66,3 +69,36 @@ func (s *datadogJSON) readCheck() {
 		in.AddError(s.b.err)
 	}
 }
+
+// SharedCheckPrefix is put before the name of a check if a metric has that too.
+const SharedCheckPrefix = "service_check."
+
+// keepCheckApart renames such a check, and notes what the tenant's keys do not yet say of the series' name.
+func (s *datadogSeries) keepCheckApart() {
+	b, keys := s.b, &s.b.rules.TagKeys
+	if !s.isCheck && len(keys.Checks) == 0 {
+		return
+	}
+	// The name is only looked up, and is copied if it is noted.
+	name := unsafe.String(unsafe.SliceData(s.metric), len(s.metric))
+	note := func(names []string) []string {
+		if name == "" || len(name) > maxHostTagBytes || len(names) == mostNotedChecks || slices.Contains(names, name) || !utf8.ValidString(name) {
+			return names
+		}
+		return append(names, string(s.metric))
+	}
+	switch isKnown := keys.IsCheck(name); {
+	case isKnown && keys.IsSharedCheck(name):
+		if s.isCheck {
+			s.metric = slices.Concat([]byte(SharedCheckPrefix), s.metric)
+			b.scratch += len(s.metric)
+		}
+	case isKnown && !s.isCheck:
+		b.SharedChecks = note(b.SharedChecks)
+	case !isKnown && s.isCheck:
+		b.NewChecks = note(b.NewChecks)
+	}
+}
+
+// mostNotedChecks bounds the names that one request adds. The next adds more.
+const mostNotedChecks = 64

@@ -86,13 +86,18 @@ func AnnouncementOf(host string, tags []string, rules *Rules) *Announcement {
 	return a
 }
 
-// AnnouncedTags returns tags whose announcement has some Info.
-func AnnouncedTags(info model.Labels, rules *Rules) (tags []string) {
-	for name, value := range info.All() {
-		key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix)
-		if !isTag {
-			continue
-		}
+// TagLabels returns the labels that a query gives the series of a host which has announced some tags.
+func TagLabels(tags []string, rules *Rules) (l model.Labels) {
+	for _, p := range joinTags(splitHostTags(tags, rules)) {
+		l = model.AppendLabel(l, p.name, p.value)
+	}
+	return l
+}
+
+// AnnouncedTags returns tags that have some TagLabels.
+func AnnouncedTags(l model.Labels, rules *Rules) (tags []string) {
+	for name, value := range l.All() {
+		key := string(name)
 		values := []string{string(value)}
 		if rules.NormalizeDatadog { // That would respell a comma.
 			values = strings.Split(values[0], ",")

@@ -22,6 +22,12 @@ func (b *Builder) drops(series model.Labels) (dropped bool) {
 	return dropped
 }
 
+// FilterAgain is for a Filter that has learned more since the series were decoded.
+func (b *Builder) FilterAgain() error {
+	b.filter()
+	return b.err
+}
+
 // filter takes out the series that Rules.Filter drops. keepExemplars has left out their exemplars.
 func (b *Builder) filter() {
 	points, histograms := b.Points, b.Histograms

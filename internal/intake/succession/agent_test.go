@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -27,4 +28,15 @@ func TestAnAgentsOwnSeriesTellsWhenItGainedATag(t *testing.T) {
 	require.Nil(t, periodsOf([]Tag{{"env", "prod"}}, agentAt("1", "7", 0), agentAt("2", "7", 15)), "the other series lack the new tag")
 	require.Nil(t, periodsOf(two, agentAt("1", "7", 0, 15), agentAt("2", "7", 7, 22)), "two Agents take turns")
 	require.Nil(t, periodsOf(two, agentAt("1", "7", 0), agentAt("2", "7", 0)), "two Agents flush together")
+}
+
+func TestAnotherSendersNewSeriesEndsNoneOfItsOwn(t *testing.T) {
+	if knownbug.Open(t, "E171", "blue goes on") {
+		return
+	}
+	workers := func(color string, at int64) model.Series {
+		return model.Series{Labels: model.FromStrings("__name__", "workers", "color", color, "host", "a"), Points: []model.Point{{T: at}}}
+	}
+	periods := []Period{{[]Tag{{"color", "blue"}}, 100}, {[]Tag{{"color", "green"}}, math.MaxInt64}}
+	require.Empty(t, Endings([]model.Series{workers("blue", 80), workers("green", 90)}, periods, nil, 0, 200), "blue goes on")
 }

@@ -45,12 +45,13 @@ type series struct {
 
 // Endings returns the stale markers from minT to maxT that one host's stored series lack. The last period never ends.
 // The series must be known for a while on either side, or they would seem to begin and end there.
-func Endings(stored []model.Series, periods []Period, minT, maxT int64) (endings []model.Series) {
+// stamped has the metrics that the intake has just given stamps. Any other may be of a sender that gets none.
+func Endings(stored []model.Series, periods []Period, stamped map[string]bool, minT, maxT int64) (endings []model.Series) {
 	for _, twins := range byTwins(stored, periods) {
 		for _, s := range twins {
 			var markers []model.Point
 			for change := range len(periods) - 1 {
-				at, ends := s.end(twins, periods, change)
+				at, ends := s.end(twins, periods, change, stamped[string(s.labels.Get(model.MetricName))])
 				if ends && minT <= at && at <= maxT {
 					markers = append(markers, model.Point{T: at, V: math.Float64frombits(value.StaleNaN)})
 				}
@@ -92,7 +93,7 @@ func byTwins(stored []model.Series, periods []Period) map[string][]*series {
 }
 
 // end returns where the series lacks a marker after its last value before a change.
-func (s *series) end(twins []*series, periods []Period, change int) (at int64, ends bool) {
+func (s *series) end(twins []*series, periods []Period, change int, isStamped bool) (at int64, ends bool) {
 	from, until, next := int64(math.MinInt64), periods[change].Until, periods[change+1]
 	if change > 0 {
 		from = periods[change-1].Until
@@ -108,7 +109,7 @@ func (s *series) end(twins []*series, periods []Period, change int) (at int64, e
 		case twin == s:
 		case begins >= last:
 			at = min(at, max(begins, last+1))
-		case len(next.Tags) > 0: // It was another program's, with which the stamps now merge this one.
+		case isStamped && len(next.Tags) > 0: // It was another program's, with which the stamps now merge this one.
 			at = min(at, firstFrom(twin.values, until))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -18,9 +19,12 @@ type Announcement struct {
 	Info model.Labels
 }
 
+// AllKeys stands for every key, in a list of them.
+const AllKeys = "__all__"
+
 func tagsIn(info model.Labels, keys []string) (tags model.Labels) {
 	for name, value := range info.All() {
-		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && slices.Contains(keys, key) {
+		if key, isTag := strings.CutPrefix(string(name), model.HostTagPrefix); isTag && (slices.Contains(keys, key) || slices.Contains(keys, AllKeys)) {
 			tags = model.AppendLabel(tags, key, string(value))
 		}
 	}
@@ -57,6 +61,28 @@ func (h History) Table(later History, keys []string, minT, maxT int64) Table {
 	return t
 }
 
+// Settles reports whether the history, whatever came before it, says which tags a host has from some time on.
+func (h History) Settles(host string, from int64) bool {
+	return len(h[host]) > 0 && h[host][0].At <= from
+}
+
+// Then returns a history that has the later one too, and of its own only what can matter from some time on.
+func (h History) Then(later History, from int64) History {
+	both := make(History, len(h))
+	for host, all := range h {
+		for len(all) > 1 && all[1].At <= from {
+			all = all[1:]
+		}
+		if len(all) > 1 || all[0].At >= from {
+			both[host] = slices.Clip(all)
+		}
+	}
+	for host, all := range later {
+		both[host] = append(both[host], all...)
+	}
+	return both
+}
+
 // Until returns the announcements up to a time, without the repeats that change no Table.
 func (h History) Until(until int64) (part History, bytes int64) {
 	const bytesPerHost, bytesPerAnnouncement = 96, 64
@@ -88,13 +114,16 @@ type Kept struct {
 	// From and Until bound the times that it covers. It was read at Time, by the partitions' clocks.
 	From, Until, Time int64
 	Bytes             int64
+	// UnreadableUntil, unless it is 0, says that the Kept has nothing, since that part could not be read. It is by the monotonic clock.
+	UnreadableUntil time.Duration
 }
 
 // A Key says whose a Kept is, and under which settings it was read.
 type Key struct {
-	Tenant               string
-	Generation, Revision uint64
-	ShardSize            int
+	Tenant     string
+	Generation uint64
+	Retention  time.Duration
+	ShardSize  int
 }
 
 // A Cache has a Kept for the tenants that have lately joined tags. It is safe for concurrent use.

@@ -3,6 +3,7 @@ package querytest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,8 @@ type Node struct {
 	Probes, Reads, Reading atomic.Int64
 	// Taken is how much of NodeMemory other work has.
 	Taken atomic.Int64
+	// LacksBefore, unless 0, fails each read that reaches back beyond it, as if older blocks were in a bucket that is down.
+	LacksBefore atomic.Int64
 
 	cluster  *Cluster
 	network  *rpc.Network
@@ -59,6 +62,15 @@ type Node struct {
 
 // NodeMemory is what each node has.
 const NodeMemory = 1 << 50
+
+func (n *Node) lacks(request []byte) bool {
+	before := n.LacksBefore.Load()
+	if before == 0 {
+		return false
+	}
+	q, err := scan.DecodeRequest(request)
+	return err != nil || slices.ContainsFunc(q.Tasks, func(t scan.Task) bool { return t.MinT < before })
+}
 
 func (n *Node) free() int64 { return NodeMemory - n.Taken.Load() }
 
@@ -204,7 +216,7 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 			fault = n.fault
 			return fault != Paused && (fault != SlowToRead || !isRead)
 		})
-		if err != nil || fault == Killed || (fault == FailsToRead && isRead) {
+		if err != nil || fault == Killed || (isRead && (fault == FailsToRead || n.lacks(body))) {
 			return nil, errFault
 		}
 		switch {

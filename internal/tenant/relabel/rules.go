@@ -157,10 +157,13 @@ func (j *Judge) Drops(ctx context.Context, series model.Labels) (drops bool, err
 	}
 	j.unsettled = 0
 	for i := range j.Rules.comparisons {
-		c := &j.Rules.comparisons[i]
-		drops = drops || bytes.Equal(j.text(&c.source), j.values[c.target]) != c.keep
+		drops = drops || j.comparisonDrops(&j.Rules.comparisons[i])
 	}
 	return drops, nil
+}
+
+func (j *Judge) comparisonDrops(c *comparison) bool {
+	return bytes.Equal(j.text(&c.source), j.values[c.target]) != c.keep
 }
 
 // allocate gives all the buffers room for ordinary values, in one piece.
