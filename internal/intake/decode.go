@@ -31,10 +31,23 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 		}
 		return err
 	})
+	if err == nil && len(r.firstTries) > 0 {
+		err = in.decodeAsFirstTry(ctx, body, j, r)
+	}
 	if err == nil {
 		j.keepBody(body, r)
 	}
 	return err
+}
+
+// decodeAsFirstTry decodes a request again, if it is the retry of one that was named by former settings.
+func (in *Intake) decodeAsFirstTry(ctx context.Context, body *decode.Body, j *job, r *request) error {
+	former, err := in.findFirstTry(ctx, r)
+	if former == nil {
+		return err
+	}
+	r.tenant, r.endings, r.sent = r.tenant.WithNaming(*former), nil, nil
+	return in.decompress(ctx, body, j, r, r.deadline-in.clock.Mono(), func(plain []byte) error { return in.build(plain, j, r) })
 }
 
 // decompress waits for a processor, for so long at most, and keeps it until use has dealt with the decompressed body.
@@ -163,7 +176,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
 		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, NormalizeDatadog: s.DatadogNormalizeNames, TagKeys: r.tenant.TagKeys,
-		Reserve: reserve, Verbatim: r.Verbatim, JudgesWriters: !r.Backfill,
+		Reserve: reserve, Verbatim: r.Verbatim, JudgesWriters: !r.Backfill, HistogramsByNumber: in.version().WritesV11(),
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}

@@ -173,7 +173,8 @@ type request struct {
 	// lacksCutoff says that it was decoded before the node could tell which points have expired.
 	lacksCutoff bool
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
-	endings []model.Series
+	endings    []model.Series
+	firstTries []firstTry
 	stamping
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration

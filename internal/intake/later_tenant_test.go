@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const teamDeletedAt = 5
@@ -116,6 +117,34 @@ func TestALaterTenantsWritesAreStored(t *testing.T) {
 				c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 204, "")
 				c.post("team", hosts("up", 0, 60, time.Now().Add(time.Second), 3)).is(t, 204, "")
 				c.expect("team", 60, 2, 3)
+			})
+		})
+	}
+}
+
+// G101
+func TestAnIntakeThatHasMissedAChangeOfNamingStoresNothingByTheOldOne(t *testing.T) {
+	for name, change := range map[string]func(*tenant.Settings){
+		"a label":         func(s *tenant.Settings) { s.InfluxBucketLabel = !s.InfluxBucketLabel },
+		"a translation":   func(s *tenant.Settings) { s.OTLPPromoteResourceAttributes = []string{"host.name"} },
+		"exemplar_bytes":  func(s *tenant.Settings) { s.ExemplarBytes *= 2 },
+		"another setting": func(s *tenant.Settings) { s.MaxQuerySeries++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.leadAll(2)
+				earlier := *c.configure("team", func(*tenant.Settings) {})
+				later := earlier
+				earlier.Revision, later.Revision = 1, 2
+				change(&later.Settings)
+				c.nodes[0].behind.Store(&earlier)
+				c.change(func() { c.tenants["team"] = &later })
+				if answer := c.post("team", hosts("up", 0, 5, time.Now(), 2)); name == "another setting" {
+					answer.is(t, 204, "")
+				} else {
+					answer.is(t, 503, "has changed since")
+					require.Empty(t, c.stored("team"))
+				}
 			})
 		})
 	}

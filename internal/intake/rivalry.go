@@ -32,7 +32,7 @@ func (job *write) describeRivalry(item *forward.Item, rivalry forward.Rivalry) s
 		remedies = append(remedies, remedy(part, &job.tenant.Settings))
 	}
 	if len(remedies) == 0 {
-		remedies = []string{"something that is no label; give each a label of its own"}
+		remedies = []string{"something that is no label, such as when they started; give each a label of its own, such as service.instance.id"}
 	}
 	return fmt.Sprintf("series %.300s has several writers, which differ in %s",
 		job.sorted[positions[0]].Labels.WithoutHalf().String(), strings.Join(remedies, ". They also differ in "))
@@ -42,9 +42,9 @@ func (job *write) describeRivalry(item *forward.Item, rivalry forward.Rivalry) s
 func remedy(part variant.Part, s *tenant.Settings) string {
 	switch {
 	case part == variant.Name && s.OTLPTranslationStrategy != tenant.NoTranslation:
-		return "the name, type or unit that was sent, of which otlp_translation_strategy may make one name; rename one metric"
+		return "an empty attribute, or the name, type or unit that was sent, of which otlp_translation_strategy may make one name; rename one metric"
 	case part == variant.Name:
-		return "the name, type or unit that was sent, as the fields of `disk io_time` and `disk_io time` do, or a histogram jobs and a counter jobs_count; rename one metric"
+		return "an empty attribute, or the name, type or unit that was sent, as the fields of `disk io_time` and `disk_io time` do, or a histogram jobs and a counter jobs_count; rename one metric"
 	case part == variant.Scope && !s.OTLPScopeLabels:
 		return "their scope; set otlp_scope_labels=true for the tenant"
 	case part == variant.Scope:

@@ -106,7 +106,7 @@ func New(cfg Config) *Service {
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 		Unknown: s.unknownSeries, Containment: cfg.Containment,
 	})
-	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
+	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder, version: cfg.Replicas.ClusterVersion}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
 		Inherited: cfg.Inherited, Clock: cfg.Clock, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -46,6 +47,7 @@ type Writer struct {
 	catalog   Catalog
 	forwarder *forward.Forwarder
 	limiter   *limits.Limiter
+	version   func() release.Version
 	writes    pools[write]
 }
 
@@ -294,7 +296,7 @@ func (w *Writer) confirmRefusal(ctx context.Context, job *write) *limits.Refusal
 func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, source uint32) []byte {
 	stamp := batch.Stamp{Generation: t.Generation, Source: source}
 	if class != forward.Derived {
-		stamp.Revision, stamp.ReplicaLabel = t.Revision, t.Settings.ReplicaLabelSum()
+		stamp.Revision, stamp.ReplicaLabel = t.Revision, forward.SumOf(&t.Settings, w.version())
 	}
 	return stamp.Append(dst)
 }

@@ -100,3 +100,38 @@ func TestASummaryMayPassSeveralGateways(t *testing.T) {
 		}
 	})
 }
+
+// G144: two copies of a service, whose SDK says nothing of its process.
+func TestProcessesThatDifferOnlyInTheirStartsAreStoredApart(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.otlp == nil {
+			return
+		}
+		spell, starts := h.otlp, []int64{-90 * minute, pick(h.random, -10*minute, -second)}
+		h.random.Shuffle(2, func(a, b int) { starts[a], starts[b] = starts[b], starts[a] })
+		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+		h.startOf = func(p written) int64 { return starts[p.writer] }
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 8*minute, 10*second, 1, 0)
+		}
+		stored := h.play(t)[""]
+		for _, p := range stored[4:] {
+			require.Equal(t, int(stored[4].V/1e7), int(p.V/1e7), "they are mixed at %d", p.T)
+		}
+		require.NotNil(t, h.rejections[h.id].Affecting("", h.began, h.began))
+	})
+}
+
+func TestAProcessMayRestartUnderOneVariant(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.otlp == nil {
+			return
+		}
+		h.restartEvery(pick(h.random, 10*second, 70*second, 4*minute))
+		lag := pick(h.random, 1, 2*minute)
+		for at := int64(0); at < 8*minute; at += 10 * second {
+			h.stream(0, at, at+1, second, 1, h.random.Int64N(lag))
+		}
+		h.requireNoneApart(t)
+	})
+}

@@ -3,7 +3,10 @@ package tenant
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 // RenamingLasts is how long after a change of its Naming a tenant's senders end their former series. It is twice the
@@ -44,6 +47,36 @@ func (s *Settings) Naming() Naming {
 	return Naming{
 		s.HAReplicaLabel, s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.OTLPTranslationStrategy, s.OTLPPromoteResourceAttributes,
 		s.DatadogHostTags, s.DatadogNormalizeNames, versions,
+	}
+}
+
+// IntakeSum stands for the settings by which an intake names series and leaves out exemplars, where there is little room.
+// It is 0 for the defaults.
+func (s *Settings) IntakeSum() uint32 { return s.intakeHash() ^ defaultIntakeHash() }
+
+var defaultIntakeHash = sync.OnceValue(func() uint32 { return new(Defaults()).intakeHash() })
+
+func (s *Settings) intakeHash() uint32 {
+	hash := uint64(s.ExemplarBytes)
+	for _, isOn := range [...]bool{s.OTLPScopeLabels, s.InfluxBucketLabel, s.OTLPExactLabels, s.DatadogHostTags, s.DatadogNormalizeNames} {
+		if hash <<= 1; isOn {
+			hash++
+		}
+	}
+	for _, text := range [...]string{s.HAReplicaLabel, s.OTLPTranslationStrategy, s.OTLPScopeVersionLabel} {
+		hash = xxh3.HashStringSeed(text, hash)
+	}
+	for _, name := range s.OTLPPromoteResourceAttributes {
+		hash = xxh3.HashStringSeed(name, hash)
+	}
+	return uint32(hash)
+}
+
+// IntakeSettings names those of IntakeSum.
+func IntakeSettings() []string {
+	return []string{
+		"exemplar_bytes", "otlp_scope_labels", "influx_bucket_label", "otlp_exact_labels", "datadog_host_tags", "datadog_normalize_names",
+		"ha_replica_label", "otlp_translation_strategy", "otlp_scope_version_label", "otlp_promote_resource_attributes",
 	}
 }
 

@@ -77,6 +77,8 @@ type Rules struct {
 	Verbatim bool
 	// JudgesWriters says that the series' variants will reach the leaders, which keep two writers of one series apart.
 	JudgesWriters bool
+	// HistogramsByNumber tells a delta histogram from its retry number by number, as cluster version 11 does.
+	HistogramsByNumber bool
 	// Filter, if set, drops series without an error.
 	Filter Filter
 	// Reserve, if set, is called as the Builder grows.

@@ -157,7 +157,8 @@ func (b *Builder) tallyOf(group []pendingDelta) []byte {
 	for _, d := range group {
 		part := b.appendTally(d)
 		key.tally = xxh3.Hash128(part)
-		if d.origin.Copy = b.copies[key]; d.origin.Copy > 0 {
+		if earlier := b.copies[key]; earlier > 0 {
+			d.origin.Copy += earlier
 			part = b.appendTally(d)
 		}
 		b.copies[key]++

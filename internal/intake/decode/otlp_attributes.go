@@ -27,6 +27,8 @@ type attributes struct {
 	charged int
 	// spelling is a hash of the names as they were sent, if names are translated.
 	spelling uint64
+	// emptied is a hash of the names whose values were empty, and so give no label.
+	emptied uint64
 	// asPrometheus spells the values that are not strings as Prometheus does.
 	asPrometheus bool
 	// sortsMaps gives a map one spelling, in whichever order its keys were sent.
@@ -38,7 +40,7 @@ type attributes struct {
 func (a *attributes) reset() {
 	a.pairs = a.pairs[:0]
 	a.text = a.text[:0]
-	a.spelling, a.refusal = 0, ""
+	a.spelling, a.emptied, a.refusal = 0, 0, ""
 }
 
 func (a *attributes) add(keyValue []byte, b *Builder) error {
@@ -61,6 +63,8 @@ func (a *attributes) add(keyValue []byte, b *Builder) error {
 	}
 	if len(value) > 0 {
 		a.pairs = append(a.pairs, pair{key, value})
+	} else {
+		a.emptied += xxh3.Hash(key)
 	}
 	return cmp.Or(err, b.err)
 }

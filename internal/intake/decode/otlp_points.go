@@ -174,6 +174,9 @@ func (d *otlpDecoder) histogramPoint(message []byte) error {
 		}
 		return err
 	})
+	if d.delta && !d.b.rules.HistogramsByNumber {
+		d.origin.Copy = d.hashOfHistogram(total)
+	}
 	// OTLP demands one more count than bounds, but exporters leave out the last. As in Prometheus, each bound that has a
 	// count gives a bucket, and the total gives the last.
 	le, below := []byte("le"), 0.0
@@ -191,6 +194,19 @@ func (d *otlpDecoder) histogramPoint(message []byte) error {
 		d.float("_sum", nil, 0, total.sum)
 	}
 	return err
+}
+
+// hashOfHistogram keeps a bucket of one delta from passing for a retry of another's that has the same count.
+// It is stored with each, and takes three bytes.
+func (d *otlpDecoder) hashOfHistogram(total totals) uint64 {
+	const odd, bits = 0x9e3779b97f4a7c15, 21
+	hash := total.count
+	for _, numbers := range [...][]uint64{{math.Float64bits(total.sum)}, d.counts, d.bounds, {0}} {
+		for _, n := range numbers {
+			hash = (hash^hash>>32)*odd + n
+		}
+	}
+	return (hash ^ hash>>32) * odd >> (64 - bits)
 }
 
 // appendFixed appends a repeated 64-bit field, packed or not.

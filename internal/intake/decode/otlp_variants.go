@@ -64,7 +64,7 @@ func (d *otlpDecoder) setVariant(kind variant.Kind) {
 	if kind == variant.Counter {
 		resource += d.dropped.unpromoted
 	}
-	name := d.dropped.metric + d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling
+	name := d.dropped.metric + d.spelling + d.resource.spelling + d.scope.spelling + d.point.spelling + d.point.emptied
 	// A metric's points mostly have one variant.
 	if last := &d.dropped.last; d.b.stream.Kind() != kind || name != last[variant.Name] || resource != last[variant.Resource] {
 		*last = variant.Parts{variant.Name: name, variant.Scope: d.dropped.scope, variant.Version: d.dropped.version, variant.Resource: resource}

@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -99,10 +100,18 @@ func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *
 		return nil
 	}
 	t, ok := h.cfg.Tenant(p.Tenant)
-	if ok && t.Revision > p.Stamp.Revision && t.Settings.ReplicaLabelSum() != p.Stamp.ReplicaLabel {
-		return &Ack{Outcome: Outdated, Detail: "the tenant's ha_replica_label has changed since this node read it; send the request again"}
+	if ok && t.Revision > p.Stamp.Revision && SumOf(&t.Settings, h.cfg.Replicas.ClusterVersion()) != p.Stamp.ReplicaLabel {
+		return &Ack{Outcome: Outdated, Detail: "the tenant's ha_replica_label, or another setting that names series or limits exemplars, has changed since this node read it; send the request again"}
 	}
 	return nil
+}
+
+// SumOf is what a batch's stamp says of the settings by which it was made.
+func SumOf(s *tenant.Settings, cluster release.Version) uint32 {
+	if cluster.WritesV11() {
+		return s.ReplicaLabelSum()
+	}
+	return s.IntakeSum()
 }
 
 func deleted() *Ack { return &Ack{Outcome: Outdated, Detail: tenant.ErrDeleted.Error()} }

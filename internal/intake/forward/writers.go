@@ -80,7 +80,7 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 	}
 	s.writers = slices.Grow(s.writers[:0], len(p.Series))[:len(p.Series)]
 	for i, v := range s.variants.Series {
-		s.writers[i] = v.ID()
+		s.writers[i] = v.Kept(&p.Series[i])
 	}
 	replica.Shard().SwapWriters(p.Tenant, s.serials, s.writers, func(c shard.WriterChange) uint32 {
 		i := c.Position

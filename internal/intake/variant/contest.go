@@ -38,6 +38,8 @@ type writer struct {
 	variant Variant
 	// last is the time of its latest point, and apartUntil that of the latest that went apart.
 	last, apartUntil int64
+	// start is the latest that it has given, and startedBy the time of the first point that had it.
+	start, startedBy int64
 	// hasCounted says that a point of its present life has been judged beside another writer's.
 	hasCounted bool
 	// hadOwnTime says that its last point's start was OwnTime.
@@ -91,6 +93,23 @@ func (c *contest) find(id uint32) *writer {
 	return nil
 }
 
+// isOfAnEarlierLife reports whether a point was measured after a later process of the same variant had begun to write.
+func (c *contest) isOfAnEarlierLife(p point) bool {
+	if p.start <= 0 {
+		return false
+	}
+	w := c.find(p.writer)
+	return c.find(p.variant.ofLife(p.start).ID()) != nil || (w != nil && p.start < w.start && p.t > w.startedBy)
+}
+
+// giveOwnWriter makes such a point one of a writer that has returned.
+func (c *contest) giveOwnWriter(p *point) {
+	p.sentAs, p.variant = p.writer, p.variant.ofLife(p.start)
+	if p.writer = p.variant.ID(); c.find(p.writer) == nil {
+		c.writerOf(p).hasCounted = true
+	}
+}
+
 // writerOf notes a point's writer, and settles the point's start.
 func (c *contest) writerOf(p *point) *writer {
 	w := c.find(p.writer)
@@ -105,6 +124,9 @@ func (c *contest) writerOf(p *point) *writer {
 		}
 		c.writers = append(c.writers, writer{last: never, apartUntil: never})
 		w = &c.writers[len(c.writers)-1]
+	}
+	if p.start > w.start {
+		w.start, w.startedBy = p.start, p.t
 	}
 	hasOwnTime := p.start == OwnTime
 	if hasOwnTime && w.hadOwnTime {
@@ -173,7 +195,7 @@ func (c *contest) place(p point, own model.Rival, isLive func() bool) placing {
 func (c *contest) meet(p point, w *writer, first sample) placing {
 	other := c.find(first.writer)
 	switch {
-	case first.writer == p.writer:
+	case first.writer == p.writer, first.writer == p.sentAs && (first.v == p.v || math.IsNaN(first.v)):
 	case first.v == p.v || math.IsNaN(first.v):
 		if w.credit = mirrorCredit; other != nil {
 			other.credit = mirrorCredit

@@ -74,17 +74,17 @@ type Case struct {
 	Now time.Duration
 }
 
-// isLive reports whether a rival's half of the series has had a point within a window before some time, or later.
-func (c *Case) isLive(half model.Rival, at int64) bool {
+// hasHalf reports whether a writer's half of the series has had a point within a window before some time, or later.
+func (c *Case) hasHalf(of Variant, at int64) bool {
 	if c.NewestOf == nil {
 		return false
 	}
-	newest, ok := c.NewestOf(c.Key.Series.OfRival(half))
+	newest, ok := c.NewestOf(c.Key.Series.OfRival(c.Key.Series.RivalOf(of.ID())))
 	return ok && newest >= at-window
 }
 
 // Decide returns what the series is to keep from now on, and a Verdict unless all points are simply the series' own.
-// It need not be called for a series that has kept the ID of its one variant.
+// It need not be called for a series that has kept its one stream.
 func (j *Judge) Decide(c Case) (keep uint32, _ *Verdict) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -92,14 +92,14 @@ func (j *Judge) Decide(c Case) (keep uint32, _ *Verdict) {
 	if c.Kept == 0 && !c.IsNew && *born>>32 == c.Key.Series.Lo>>32 {
 		c.Kept = uint32(*born)
 	}
-	e, keep := j.contests[c.Key], c.Stream.ID()
+	e, keep := j.contests[c.Key], c.Stream.Kept(c.Sent)
 	if e.contest != nil && e.term != c.Term {
 		delete(j.contests, c.Key)
 		e.contest = nil
 	}
 	var verdict *Verdict
 	isSwitch := c.Kept != 0 && c.Kept != contested && c.Kept != keep
-	if isSwitch || e.contest != nil || c.Mixed != nil || c.isLive(c.Key.Series.RivalOf(keep), never) {
+	if isSwitch || e.contest != nil || c.Mixed != nil || c.hasHalf(c.Stream.Variant, never) || (c.Stream.Start > 0 && c.hasHalf(c.Stream.ofLife(c.Stream.Start), never)) {
 		keep, verdict = j.contest(&c, e.contest)
 	}
 	if c.IsNew {
@@ -123,11 +123,19 @@ func (j *Judge) contest(c *Case, state *contest) (keep uint32, _ *Verdict) {
 	case c.Kept == contested:
 		state = newContest(0, c.Newest, first)
 	default:
-		state = newContest(Variant(c.Kept), c.Newest, first)
+		former := Variant(Variant(c.Kept).ID())
+		state = newContest(former, c.Newest, first)
+		// If only the start has changed, the former process may yet return.
+		if former.ID() == c.Stream.ID() {
+			state.hasRival, state.rivalAt = true, first
+		}
 	}
 	verdict := state.judge(c, points)
 	if !state.hasRival {
 		delete(j.contests, c.Key)
+		if state.holder.ID() == c.Stream.ID() {
+			return c.Stream.Kept(c.Sent), verdict
+		}
 		return state.holder.ID(), verdict
 	}
 	j.keep(c.Key, entry{state, c.Term, c.Now})
@@ -169,6 +177,8 @@ type point struct {
 	variant  Variant
 	position int
 	stale    bool
+	// sentAs, unless 0, is the writer that it had before it was given one of its own.
+	sentAs uint32
 }
 
 func sortedPoints(c *Case) []point {
@@ -178,7 +188,7 @@ func sortedPoints(c *Case) []point {
 		if len(points) < len(c.Mixed) {
 			stream = c.Mixed[len(points)]
 		}
-		points = append(points, point{sample{t: t, v: v, start: stream.Start, writer: stream.ID()}, stream.Variant, len(points), stale})
+		points = append(points, point{sample{t: t, v: v, start: stream.Start, writer: stream.ID()}, stream.Variant, len(points), stale, 0})
 	}
 	for _, p := range c.Sent.Points {
 		add(p.T, p.V, value.IsStaleNaN(p.V))

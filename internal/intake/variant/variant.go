@@ -10,6 +10,7 @@
 //   - A verdict only says where a point is stored. So a wrong one loses nothing, and doubles no sum.
 //   - A millisecond belongs to the half that had it first, whose shard then refuses a second value as usual.
 //   - A variant that is new to a series takes it over, as after a restart.
+//   - Two processes with one variant are two writers, once the one that started first writes after the other has.
 //   - One that returns, and is not reporting the same counter, goes apart until the two have not differed for five minutes.
 //
 // All of this is soft state. A new leader takes a live half for its predecessor's verdict.
@@ -64,7 +65,7 @@ type Parts [numParts]uint64
 
 // A Variant stands for what naming has dropped of a stream. It is 0 if the format drops nothing, and for deltas, which add up.
 //
-// Its low half is its ID: a Kind, and a hash of all parts. The high half has a few bits of each part, for error messages.
+// Its ID is in its low half: a Kind, and a hash of all parts. The high half has a few bits of each part, for error messages.
 type Variant uint64
 
 const hintBits = 5
@@ -81,8 +82,18 @@ func New(kind Kind, parts *Parts) Variant {
 	return Variant(hints<<32 | all>>(32+kindBits)<<kindBits | uint64(kind))
 }
 
-// ID is what a leader keeps for each series.
-func (v Variant) ID() uint32 { return uint32(v) }
+// idBits leaves room for a start in what a leader keeps for each series.
+const idBits = 22
+
+// ID tells one writer of a series from another.
+func (v Variant) ID() uint32 { return uint32(v) & (1<<idBits - 1) }
+
+// ofLife returns a variant of its own for one of two processes that differ in nothing but their starts.
+func (v Variant) ofLife(start int64) Variant {
+	return v ^ Variant((hashOfStart(start)>>(32-idBits+kindBits)|1)<<kindBits)
+}
+
+func hashOfStart(start int64) uint32 { return uint32(uint64(start) * 0x9e3779b97f4a7c15 >> 32) }
 
 // Kind is 0 for no variant.
 func (v Variant) Kind() Kind { return Kind(v & (1<<kindBits - 1)) }
@@ -112,6 +123,25 @@ type Stream struct {
 	Variant
 	// Start is when the sender says that it began to measure, OwnTime, or 0.
 	Start int64
+}
+
+// Kept is what a leader keeps for a series that has one writer: its ID, and a hash of its start. Some senders move their
+// start with each point, and must not seem to change each time. So a start counts only once it is a while before the points.
+func (v Stream) Kept(s *model.Series) uint32 {
+	const settledAfter = 2 * 60 * 1000
+	var at int64
+	switch {
+	case v.Start <= 0 || v.Kind() == 0:
+		return v.ID()
+	case len(s.Points) > 0:
+		at = s.Points[0].T
+	case len(s.Histograms) > 0:
+		at = s.Histograms[0].T
+	}
+	if at-v.Start < settledAfter {
+		return v.ID()
+	}
+	return v.ID() | hashOfStart(v.Start)>>idBits<<idBits
 }
 
 // OwnTime is the Start of a point that begins at its own time. OTLP marks a restart so, but some senders do it always.

@@ -66,8 +66,11 @@ func (c *contest) judge(of *Case, points []point) *Verdict {
 		if p.writer == 0 { // Such as a target_info, beside a gauge of that name.
 			continue
 		}
+		if c.isOfAnEarlierLife(p) || (p.start > 0 && of.hasHalf(p.variant.ofLife(p.start), p.t)) {
+			c.giveOwnWriter(&p)
+		}
 		own := of.Key.Series.RivalOf(p.writer)
-		placed := c.place(p, own, func() bool { return of.isLive(own, p.t) })
+		placed := c.place(p, own, func() bool { return of.hasHalf(p.variant, p.t) })
 		v.Halves[p.position], isPlain = placed.half, isPlain && placed == placing{}
 		if placed.twin != 0 && v.Rival == 0 {
 			v.Holder, v.Rival = placed.twin, p.variant

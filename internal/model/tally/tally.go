@@ -51,6 +51,7 @@ type Origin struct {
 	// Start and Time are in Unix nanoseconds. Start is 0 if the sender gave none.
 	Start, Time uint64
 	// Copy counts the deltas before it in its request that have the same series, times and value.
+	// For a part of a classic histogram, it counts from a hash of the whole.
 	Copy uint64
 }
 

@@ -17,7 +17,7 @@ type Stamp struct {
 	Generation uint64
 	// Revision is that of the settings by which the labels were read, or 0 if no settings played a part.
 	Revision uint64
-	// ReplicaLabel is tenant.Settings.ReplicaLabelSum of those settings.
+	// ReplicaLabel is tenant.Settings.IntakeSum of those settings, or at cluster version 11 their ReplicaLabelSum.
 	ReplicaLabel uint32
 	// Source is the model.SourceID of a live request from cluster version 9 on, and otherwise 0.
 	Source uint32
