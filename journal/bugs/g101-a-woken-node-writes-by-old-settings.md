@@ -6,11 +6,11 @@ Harm: False pages
 
 Cause: Guesses at intake
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-A node that wakes from a pause names series, and drops exemplars, by settings that have been changed. No test shows it yet.
+A node that has missed a change of settings drops the exemplars of a request that has no samples, if `exemplar_bytes` has been raised. It also refuses queries by limits that have been lifted. No test shows it yet.
 
 ## How it showed
 
@@ -37,3 +37,13 @@ From reading. `boundBy` (`internal/api/adminapi/tenants.go`) binds only the late
 ## The same mistake elsewhere
 
 `otlp_*` and `datadog_normalize_names`. `confirm_seconds` and `patience_seconds` are not bound either, though a leader that is split from the catalog would page falsely by their old values, as by an old lateness. A node that stays split from the catalog misnames series for as long as that lasts.
+
+## What has been fixed
+
+From cluster version 12, a batch's stamp has a hash of every setting that names series, and of `exemplar_bytes`, where it had one of `ha_replica_label`. A change of any of them is done only once the tenant's partitions have it, and their leaders then answer 503 to an intake that has not. `TestAnIntakeThatHasMissedAChangeOfNamingStoresNothingByTheOldOne` in `internal/intake` shows it.
+
+Having the intake confirm its settings before it leaves out an exemplar would stop such a tenant's writes whenever the catalog is down.
+
+## What is left
+
+A request without samples reaches no leader that could check it. Limits on queries, `confirm_seconds` and `patience_seconds` are not bound to anything.

@@ -6,11 +6,11 @@ Harm: Wrong answers
 
 Cause: Retries
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-A request that is retried across a change of naming is stored twice. No test shows it yet.
+A request that is retried over ten minutes after a change of a setting that names series, and was first stored before it, is stored twice. No test shows it yet.
 
 ## How it showed
 
@@ -32,3 +32,13 @@ The retry gets other labels, so it is another series. `findRenamed` (`internal/i
 ## The same mistake elsewhere
 
 Each setting in `tenant.Renamings`: `ha_replica_label`, `influx_bucket_label`, `otlp_*` and `datadog_normalize_names`, and probably a change of a Datadog host's stored tags. Naming each point by the settings in force at its own timestamp would make a retry get the same labels.
+
+## What has been fixed
+
+While a renaming is under way, a request with points from before it, or from its first minute, first reads whether a former series has one of them. If so it is a retry, and is stored under the former names. That costs such a request one read, and it gets 503 if the read fails. `TestARequestThatIsRetriedAcrossAChangeOfNamingIsStoredOnce` in `test/cluster` shows it.
+
+Naming each point by the settings of its own time lost on paper: whoever changes a setting and then sends older samples would get the former names.
+
+## What is left
+
+The catalog keeps a former naming for ten minutes.

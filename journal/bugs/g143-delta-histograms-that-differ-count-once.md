@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Retries
-
-**This bug is open.**
-
-## Known issue
-
-Two delta histograms that differ count once, wherever one of their numbers is equal. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Any equal cumulative bucket is enough, which is usual for small counts. The send
 Sure. `otlpDecoder.histogramPoint` in `internal/intake/decode/otlp_points.go` gives each bucket, the count and the sum a tally of its own, with only the point's times as `tally.Origin`. So a retry is judged number by number, and not point by point. The same holds for `Origin.Copy`.
 
 Fix: put a hash of the whole data point into the origin of each of its series. Mind retries across the upgrade.
+
+## The fix
+
+Each number of a classic delta histogram now counts its copies from a hash of the whole point, from cluster version 12. That takes two more bytes for each number that is not 0. A request whose first try was stored before the upgrade is finalized, and whose retry comes after, counts twice: the catalog does not date a finalization, so no node could tell by a point's time which way it was first stored.
+
+## The test
+
+`TestNoBucketOfADeltaPassesForARetryOfAnothers` in `internal/intake/decode`.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Guesses at intake
-
-**This bug is open.**
-
-## Known issue
-
-Two processes with the same resource mix in one series for good, with 200 and no warning. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,15 @@ Sure. `otlpDecoder.setVariant` in `internal/intake/decode/otlp_variants.go` leav
 ## The same mistake elsewhere
 
 Seen once: one process with two streams, `route=""` and no `route`, in one request and in the random order of a map. Each request gets 400 `conflicting_values`, but the series takes either stream by turns. `rate` was 1,174 for 1, complete and without `rejected:`. An empty attribute is in no variant either.
+
+## The fix
+
+What a leader keeps for a series now has ten bits of its start time, once that is two minutes old, so a start that moves with each point costs nothing. A point that was measured after a later process of the same variant began to write gets a writer of its own, and is [judged as any other](../second-writers-apart.md). Each restart therefore keeps a series in the judge's bounded table for five to seven minutes, as a new process ID already did. That was not timed.
+
+An empty attribute is now part of the variant, so a stream with `route=""` and one without are known to be two, and answers warn.
+
+In our first version, the retry of such a process's first point met itself under its former writer, and passed for a mirror.
+
+## The test
+
+`TestProcessesThatDifferOnlyInTheirStartsAreStoredApart` and `TestAProcessMayRestartUnderOneVariant` in `internal/intake`.
