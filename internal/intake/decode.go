@@ -45,7 +45,7 @@ func (in *Intake) decodeAsFirstTry(ctx context.Context, body *decode.Body, j *jo
 	if former == nil {
 		return err
 	}
-	r.tenant, r.endings, r.sent = r.tenant.WithNaming(*former), nil, nil
+	r.tenant, r.endings, r.formerIDs, r.sent = r.tenant.WithNaming(*former), nil, nil, nil
 	return in.decompress(ctx, body, j, r, r.deadline-in.clock.Mono(), func(plain []byte) error { return in.build(plain, j, r) })
 }
 

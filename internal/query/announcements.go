@@ -38,6 +38,7 @@ func (r *read) readHosts(ctx context.Context, keys []string, tasks []scan.Task, 
 	}
 	from, to := min(minT, minT-hosttags.Reach), max(maxT, maxT+hosttags.Reach)
 	r.confirmRetention(ctx, from)
+	r.noteLosses(from, to) // A host whose announcement is lost would have its former tags.
 	t := r.tenant
 	key := hosttags.Key{Tenant: t.ID, Generation: t.Generation, Retention: r.retentionInForce(), ShardSize: t.Layout.ShardSize()}
 	kept, all, changes, err := r.readHistory(ctx, key, tasks, minT, from, to)

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/regions"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -17,8 +18,8 @@ func (n *node) assembleRegions(store *shard.Store, writer *intake.Writer, dashbo
 	cfg := regions.Config{
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Store: store, CatchUp: n.catchUpWith,
 		TapBytes: budget.Store.Of(n.cfg.MemoryBytes) / 2,
-		Write:    writer.Copy, Delete: n.deleter.DeleteSeries, Dashboards: dashboards, Records: n.records,
-		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Write:    writer.Copy, Delete: n.deleter.RepeatDeletion, Dashboards: dashboards, Records: n.records,
+		Memory: n.budget, Losses: n.losses, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}
 	source, follower := regions.NewSource(cfg), regions.NewFollower(cfg)
 	n.tasks = append(n.tasks, source.Run, follower.Run)
@@ -35,6 +36,9 @@ type ruleCatalog struct {
 
 func (c ruleCatalog) PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMatch *string) error {
 	if err := c.records.BeforeEdit(ctx, g.Tenant, g.Namespace, g.Name, &g); err != nil {
+		return err
+	}
+	if err := serieslimit.BeforeSaving(ctx, c.Catalog, &g); err != nil {
 		return err
 	}
 	return c.Catalog.PutRuleGroup(ctx, g, ifMatch)

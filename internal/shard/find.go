@@ -32,6 +32,8 @@ type Selection struct {
 	Neighbours Neighbours
 	// Home, if set, has counts of active series leave out those that it puts in another partition.
 	Home *Home
+	// EndedBefore, unless it is 0, has them leave out those that Shard.Ended would count.
+	EndedBefore int64
 	// LateHalves are passed over after LateAfter. See pair.Pair.PassOver.
 	LateHalves []uint64
 	LateAfter  int64
@@ -72,6 +74,8 @@ type Selection struct {
 	narrow bool
 	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
 	wantsEvicted func(model.SeriesID) bool
+	// wantsInMemory is the same for the others.
+	wantsInMemory func(model.SeriesID) bool
 }
 
 func (sel *Selection) skips(b *sealedBlock) bool {

@@ -11,6 +11,8 @@ type Awaiting struct {
 	Back int64 `json:"back,omitempty"`
 	// Released is when somebody ended the wait.
 	Released int64 `json:"released,omitempty"`
+	// Marked, from cluster version 12, says that answers about the time since MissingFrom are marked. See GapSinceBackup.
+	Marked bool `json:"marked,omitempty"`
 	// Promoted says that the tenant was a standby until Since, so that its rules go on from about MissingFrom, with their alerts.
 	Promoted bool `json:"promoted,omitempty"`
 }
@@ -30,4 +32,15 @@ func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
 		until = min(until, a.Released)
 	}
 	return until, areBack
+}
+
+// GapSinceBackup returns the span of which a restored tenant may lack points. Its source may have taken them from the
+// backup's watermark until the senders had come over.
+func (t *Tenant) GapSinceBackup() (_ Loss, exists bool) {
+	a := t.Awaiting
+	to := a.Since + t.Settings.Patience().Milliseconds()
+	if a.Back != 0 {
+		to = a.Back + t.Settings.RetryHorizon().Milliseconds()
+	}
+	return Loss{At: a.Since, From: a.MissingFrom - t.Settings.Lateness().Milliseconds(), To: to}, a.Marked && !a.Promoted
 }
