@@ -41,14 +41,20 @@ func (p *peer) endOrphans(
 		if failure = cmp.Or(failure, err); err != nil {
 			continue
 		}
-		if ended = append(ended, t); told == nil && pages[t.ID] == nil {
+		hasPager := p.run != nil && p.cfg.Catalog.Pager(t.ID) != nil
+		if ended = append(ended, t); told == nil && pages[t.ID] == nil && !hasPager {
 			continue
 		}
 		first := t.Layout.First()
 		if _, ok := requests[first]; !ok {
-			requests[first] = adoptRequest{Partition: first, OfOrphans: true, Rules: map[string][]byte{}, Pagers: map[string][]byte{}}
+			requests[first] = adoptRequest{
+				Partition: first, OfOrphans: true, Rules: map[string][]byte{}, Pagers: map[string][]byte{}, OldPagers: map[string][]byte{},
+			}
 		}
 		requests[first].Rules[t.ID], requests[first].Pagers[t.ID] = pages[t.ID], told
+		if hasPager {
+			requests[first].OldPagers[t.ID] = states.homes[t.ID].Pager
+		}
 	}
 	var mu sync.Mutex
 	var all sync.WaitGroup
@@ -121,8 +127,12 @@ func (f *Follower) inherit(ctx context.Context, replica *partition.Replica, r ad
 			continue
 		}
 		op.Tenants, op.States = append(op.Tenants, id), append(op.States, pages)
-		if here := f.cfg.Catalog.Pager(id); here != nil && r.Pagers[id] != nil {
+		here := f.cfg.Catalog.Pager(id)
+		if here != nil && r.Pagers[id] != nil {
 			all.Go(func() error { return f.inheritPager(ctx, replica, t, here, r.Pagers[id]) })
+		}
+		if export, ok := r.OldPagers[id]; ok && here != nil {
+			all.Go(func() error { return f.pageAgain(ctx, replica, t, here, export) })
 		}
 	}
 	return errors.Join(proposeRules(replica, op), all.Wait())
@@ -136,6 +146,31 @@ func (f *Follower) inheritPager(ctx context.Context, replica *partition.Replica,
 	}
 	for _, change := range []*pagerstate.Change{{Silences: theirs.Silences}, {Inherits: true, Alerts: theirs.Alerts, Records: theirs.Records}} {
 		change.Tenant, change.Epoch, change.At, change.MaxBytes = t.ID, here.Created, f.cfg.Clock.Now().UnixMilli(), t.Settings.MaxPagerBytes()
+		if _, err := replica.ProposePager(ctx, change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pageAgain is for the alerts that fire here, and that the old cluster has resolved, as it does once their senders have left it.
+func (f *Follower) pageAgain(ctx context.Context, replica *partition.Replica, t *tenant.Tenant, here *catalog.Pager, export []byte) error {
+	var theirs pagerstate.Tenant
+	if err := codec.UnmarshalStrict(export, &theirs); err != nil {
+		return err
+	}
+	// A record is not stored if the pager has revised it meanwhile.
+	for range mostTries {
+		var own pagerstate.Tenant
+		if err := codec.UnmarshalStrict(replica.Pagers().Export(t.ID), &own); err != nil {
+			return err
+		}
+		now := f.cfg.Clock.Now().UnixMilli()
+		records := pagerstate.Contradicted(&own, &theirs, t.Region.Copied.Through, now)
+		if len(records) == 0 {
+			break
+		}
+		change := &pagerstate.Change{Tenant: t.ID, Epoch: here.Created, Records: records, At: now, MaxBytes: t.Settings.MaxPagerBytes()}
 		if _, err := replica.ProposePager(ctx, change); err != nil {
 			return err
 		}

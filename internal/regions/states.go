@@ -39,6 +39,8 @@ type adoptRequest struct {
 	Pagers    map[string][]byte `json:"pagers,omitempty"`
 	// OfOrphans says that they are a cluster's that has yielded, and replace nothing. Rules then has each tenant. See orphans.go.
 	OfOrphans bool `json:"of_orphans,omitempty"`
+	// OldPagers goes with that from cluster version 12, and has the whole exports.
+	OldPagers map[string][]byte `json:"old_pagers,omitempty"`
 	// By is nil before cluster version 12.
 	By *catalog.Run `json:"by,omitempty"`
 }

@@ -117,6 +117,32 @@ func TestNeitherDeletingACopyNorATakeoverResolvesAFiringAlert(t *testing.T) {
 	require.NotContains(t, fmt.Sprint(heard()), "resolved A")
 }
 
+// E650.
+func TestAnAlertThatOnlyTheOldClusterHasResolvedPagesAgain(t *testing.T) {
+	t.Parallel()
+	r, hook := startTwoRegions(t), startWebhook(t)
+	equip(r.old, hook)
+	for _, name := range []string{"Resolved", "Kept"} {
+		r.old.must("POST", "/prometheus/config/v1/rules/"+name, `{name: g, interval: 1s, rules: [{alert: `+name+`, expr: "vector(1)"}]}`)
+		hook.await(t, "firing "+name)
+	}
+	r.follow()
+	// A state is copied every third round, and the pager records a notification only after it has been taken.
+	for range 6 {
+		r.next.awaitCopied()
+	}
+	r.cut()
+	r.nextShell.run(t, "promote", 0)
+	r.next.write(seriesAt(time.Now(), 1, "up"))
+	r.old.must("DELETE", "/prometheus/config/v1/rules/Resolved", "")
+	hook.await(t, "resolved Resolved")
+	r.old.must("POST", "/prometheus/config/v1/rules/Later", `{name: g, interval: 1s, rules: [{alert: Later, expr: "vector(1)"}]}`)
+	hook.await(t, "firing Later")
+	r.heal()
+	eventually(t, func(t *assert.CollectT) { require.ElementsMatch(t, []string{"Resolved", "Kept"}, openPagesOf(hook)) })
+	require.Equal(t, 1, strings.Count(fmt.Sprint(hook.history()), "firing Kept"))
+}
+
 // E204.
 func TestATenantThatIsDeletedAfterATakeoverEndsInTheOldClusterToo(t *testing.T) {
 	t.Parallel()
