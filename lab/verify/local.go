@@ -43,7 +43,7 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	}
 	cfg := localcluster.Config{Binary: cmp.Or(r.OldBinary, r.Binary), Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
 	cfg.Env = []string{"TIDEMARK_PLAIN_SECRETS=true"} // Its backups have pagers, and it has no token.
-	if r.scenario.spread { // Its reshardings then take about 20 and 50 s.
+	if r.scenario.spread {                            // Its reshardings then take about 20 and 50 s.
 		cfg.Env = append(cfg.Env, fmt.Sprint("TIDEMARK_MOVES_PER_SECOND=", max(1, r.Load.Hosts*r.Load.SeriesPerHost/300)))
 	}
 	if cfg.Certificate = r.Certificate; r.Swept {
