@@ -204,7 +204,7 @@ func (s *share) startJobs(ctx context.Context, r *round) {
 		}
 		for p, since := range b.owed {
 			in := batch{from: p, lane: quickLane}
-			if b.copies.wait >= aloneAfter || b.taps.err != nil {
+			if max(b.copies.wait, b.taps.wait) >= aloneAfter {
 				in.lane, in.alone = slowLane, id
 			} else if since == 0 {
 				in.lane = slowLane

@@ -362,6 +362,11 @@ func (f *Follower) Status() Status {
 			s.Problems = append(s.Problems, share.Problem)
 		}
 	}
+	for _, hindrance := range link.Hindrances {
+		if hindrance != "" && !slices.Contains(s.Problems, hindrance) {
+			s.Problems = append(s.Problems, hindrance)
+		}
+	}
 	return s
 }
 

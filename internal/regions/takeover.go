@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
@@ -38,17 +40,33 @@ func (p *peer) takeOver(ctx context.Context, share int) {
 		o := &takeover{peer: p, failed: map[string]error{}}
 		o.promoted = p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return wasPromotedFrom(t, p.id) && catalog.ShareOf(t.ID) == share })
 		o.fenceOwn(ctx, fenced)
-		if !o.askToYield(ctx, share) {
-			continue
+		hasAnswer, err := o.askToYield(ctx, share)
+		if hasAnswer {
+			err = o.inheritAndFill(ctx, inherited)
 		}
-		err := o.inheritAndFill(ctx, inherited)
-		for _, failure := range o.failed {
-			err = cmp.Or(err, failure)
+		for _, id := range slices.Sorted(maps.Keys(o.failed)) {
+			err = cmp.Or(err, o.failed[id])
 		}
-		if err != nil && ctx.Err() == nil {
-			p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
-			clock.Sleep(ctx, 4*roundEvery)
+		if p.noteHindrance(ctx, share, err); err != nil {
+			clock.Sleep(ctx, 2*roundEvery)
 		}
+	}
+}
+
+// noteHindrance has the status say why a takeover does not end, or with nil no longer.
+func (p *peer) noteHindrance(ctx context.Context, share int, err error) {
+	text, link := "", p.cfg.Catalog.Link()
+	if err != nil {
+		text = fmt.Sprintf("the old cluster is back, but the takeover cannot end yet: %.*s", maxProblemBytes, err)
+	}
+	if link == nil || ctx.Err() != nil || link.Hindrances[share] == text {
+		return
+	}
+	if err != nil {
+		p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
+	}
+	if p.run != nil {
+		_ = p.change(ctx, catalog.RegionChange{Hindrance: &text}) // The next round tries again.
 	}
 }
 
@@ -82,11 +100,11 @@ func (p *peer) lookForUnseen(ctx context.Context) {
 	_ = p.change(ctx, catalog.RegionChange{Seen: link.UnseenUntil}) // The next round tries again.
 }
 
-// askToYield also asks for the tenants that have been deleted here since their promotion. It reports whether there is an answer to act on.
-func (o *takeover) askToYield(ctx context.Context, share int) bool {
+// askToYield also asks for the tenants that have been deleted here since their promotion. That the old cluster is gone is no error.
+func (o *takeover) askToYield(ctx context.Context, share int) (hasAnswer bool, _ error) {
 	c, link := o.cfg.Catalog, o.cfg.Catalog.Link()
 	if link == nil {
-		return false
+		return false, nil
 	}
 	request := yieldRequest{Cluster: o.id, From: uint64(c.Cluster().ID), All: link.UnseenUntil != 0}
 	var deleted []string
@@ -99,20 +117,26 @@ func (o *takeover) askToYield(ctx context.Context, share int) bool {
 		request.Tenants = append(request.Tenants, catalog.YieldTo(t.ID, t.Generation, t.Region))
 	}
 	if request.Revoked = revocationsFor(c, request.All); len(request.Tenants) == 0 {
-		return false
+		return false, nil
 	}
-	if _, err := o.ask(ctx, YieldPath, answerPatience, request, &o.answer); err != nil {
-		return false
+	if _, err := o.ask(ctx, YieldPath, answerPatience, request, &o.answer); client.StatusOf(err) != 0 && strings.Contains(err.Error(), "token") {
+		return false, fmt.Errorf("it refuses this cluster's token, so run `tidemark follow` again: %w", err)
+	} else if err != nil {
+		return false, nil
 	}
 	for _, id := range deleted {
 		// What is said of them must not reach a later tenant of the name.
 		delete(o.answer.Partitions, id)
 		delete(o.answer.Recorded, id)
 	}
-	if len(deleted) > 0 && o.change(ctx, catalog.RegionChange{Yielded: deleted}) != nil {
-		return false
+	var err error
+	if len(deleted) > 0 {
+		err = o.change(ctx, catalog.RegionChange{Yielded: deleted})
 	}
-	return len(o.answer.Recorded) == 0 || o.change(ctx, catalog.RegionChange{Recorded: o.answer.Recorded}) == nil
+	if err == nil && len(o.answer.Recorded) > 0 {
+		err = o.change(ctx, catalog.RegionChange{Recorded: o.answer.Recorded})
+	}
+	return err == nil, err
 }
 
 func (o *takeover) hasYielded(id string) bool { return o.answer.Partitions[id] != nil }
@@ -159,7 +183,11 @@ func (o *takeover) fill(ctx context.Context) error {
 	ending := catalog.RegionChange{Filled: map[string]uint64{}, LostAt: map[string]int64{}}
 	for _, was := range o.promoted {
 		t, ok := o.cfg.Catalog.Tenant(was.ID)
-		if !ok || t.Region.Term != was.Region.Term || (t.HasGap() && !o.hasYielded(t.ID)) {
+		if !ok || t.Region.Term != was.Region.Term {
+			continue
+		} else if t.HasGap() && !o.hasYielded(t.ID) {
+			o.failed[t.ID] = fmt.Errorf("it has not yielded tenant %s; a partition may be down there, or else it has deleted, forgotten "+
+				"or promoted that tenant, so delete it here or set its loss_accepted_until", t.ID)
 			continue
 		}
 		if ending.Filled[t.ID] = t.Region.Term; !t.HasGap() {

@@ -36,6 +36,9 @@ func TestAnOldClusterThatHasLostTheGapsPointsLeavesAMark(t *testing.T) {
 	r.heal()
 	// The recovery has put the standby's token in doubt.
 	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "refuses this cluster's token")
+	})
+	eventually(t, func(t *assert.CollectT) {
 		r.nextShell.run(t, "follow --from-token "+adminToken+" --from "+left.URL, 0)
 	})
 	r.next.awaitFilled()

@@ -37,6 +37,8 @@ type Link struct {
 	Shares [Shares]Progress `json:"shares,omitzero"`
 	// Runs has the epoch of each share's Run, from cluster version 12.
 	Runs [Shares]uint64 `json:"runs,omitzero"`
+	// Hindrances, from cluster version 12, say why a share's takeover does not end, although the other cluster answers.
+	Hindrances [Shares]string `json:"hindrances,omitzero"`
 	// Deleted, from cluster version 12, has the promoted tenants that were deleted here, until the other cluster has yielded them.
 	Deleted map[string]Yield `json:"deleted,omitempty"`
 }
@@ -82,6 +84,8 @@ type RegionChange struct {
 	// LostAt goes with Filled, from cluster version 12, and raises that of some tenants. Mended goes with Restart, and raises the tenant's.
 	LostAt map[string]int64 `json:"lost_at,omitempty"`
 	Mended int64            `json:"mended,omitempty"`
+	// Hindrance, from cluster version 12, sets that of the share that it is By.
+	Hindrance *string `json:"hindrance,omitempty"`
 	// Yielded, from cluster version 12, takes tenants out of the Link's Deleted.
 	Yielded []string `json:"yielded,omitempty"`
 	// Seen ends the Link's UnseenUntil of that time.
@@ -214,6 +218,9 @@ func (s *state) changeRegions(c RegionChange) error {
 		})
 	case c.Filled != nil:
 		s.endGaps(c)
+	case c.Hindrance != nil && c.By != nil:
+		link := *s.Link
+		link.Hindrances[c.By.Share], s.Link = *c.Hindrance, &link
 	case c.Yielded != nil:
 		s.forgetYielded(c.Yielded)
 	case c.Seen != 0:
