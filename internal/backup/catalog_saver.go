@@ -190,5 +190,10 @@ func restoredParts(s catalog.Snapshot) []any {
 	if s.Versions.Current >= release.V11 { // Earlier versions saved none.
 		tokens = slices.Sorted(maps.Keys(s.Tokens))
 	}
-	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers, tokens, s.RevokedPeople}
+	tenants := maps.Clone(s.Tenants)
+	for id, record := range tenants {
+		record.Region = tenant.Region{} // A saved catalog has none.
+		tenants[id] = record
+	}
+	return []any{s.Template, tenants, s.RuleGroups, s.Pagers, tokens, s.RevokedPeople}
 }
