@@ -30,10 +30,23 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 		}
 		return err
 	})
+	if err == nil && len(r.firstTries) > 0 {
+		err = in.decodeAsFirstTry(ctx, body, j, r)
+	}
 	if err == nil {
 		j.keepBody(body, r)
 	}
 	return err
+}
+
+// decodeAsFirstTry decodes a request again, if it is the retry of one that was named by former settings.
+func (in *Intake) decodeAsFirstTry(ctx context.Context, body *decode.Body, j *job, r *request) error {
+	former, err := in.findFirstTry(ctx, r)
+	if former == nil {
+		return err
+	}
+	r.tenant, r.endings, r.formerIDs, r.sent = r.tenant.WithNaming(*former), nil, nil, nil
+	return in.decompress(ctx, body, j, r, r.deadline-in.clock.Mono(), func(plain []byte) error { return in.build(plain, j, r) })
 }
 
 // decompress waits for a processor, for so long at most, and keeps it until use has dealt with the decompressed body.
@@ -97,6 +110,9 @@ func (in *Intake) buildFirstPart(plain []byte, j *job, r *request, partSize int)
 	}
 	j.kept.rules = in.rulesFor(r, j.reserve)
 	j.kept.rules.PartSize = partSize
+	if r.Datadog && !r.Verbatim && j.kept.rules.Filter != nil {
+		j.kept.rules.Filter = &hostFilter{rules: in.containment.Filter(r.tenant), tenant: r.tenant, spelling: j.kept.rules}
+	}
 	err := j.builder.Decode(r.Decoder, plain, j.kept.rules)
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
@@ -130,6 +146,17 @@ func (in *Intake) reserveToStore(j *job, r *request, free int) error {
 	return j.resize(needed)
 }
 
+// heldUpFor returns how long ago a request reached the machine, if that is long, as after a pause of the node. What has no
+// time of its own is dated by that, or it would pass for newer than what its sender has written elsewhere meanwhile.
+func (in *Intake) heldUpFor(r *request) time.Duration {
+	// The kernel's times are too coarse to order requests that follow each other closely.
+	const least = time.Second
+	if held := in.clock.Mono() - r.reached; r.reached != 0 && held > least {
+		return held
+	}
+	return 0
+}
+
 func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	now := in.now().UnixMilli()
 	s := &r.tenant.Settings
@@ -145,11 +172,11 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 		replicaLabel = "" // A rule is no half of a pair.
 	}
 	return decode.Rules{
-		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
+		MinT: oldest, MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now - in.heldUpFor(r).Milliseconds(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: replicaLabel,
 		ScopeLabels: s.OTLPScopeLabels, ScopeVersions: s.OTLPScopeVersionLabel, BucketLabel: s.InfluxBucketLabel,
 		HostTags: s.DatadogHostTags, Learned: r.tenant.Learned, NormalizeDatadog: s.DatadogNormalizeNames, TagKeys: r.tenant.TagKeys,
-		Reserve: reserve, Verbatim: r.Verbatim, JudgesWriters: !r.Backfill,
+		Reserve: reserve, Verbatim: r.Verbatim, JudgesWriters: !r.Backfill, HistogramsByNumber: in.version().WritesV11(),
 		Filter: in.filterFor(r.tenant), Translation: decode.TranslationOf(r.tenant),
 		PartBytes: min(maxPartBytes, int(in.memory.Writes.Most())/4),
 	}

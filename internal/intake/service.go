@@ -67,7 +67,7 @@ type Config struct {
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	// Tags and Stored are needed only for Datadog's formats.
 	Tags   TagCatalog
-	Stored StoredTimes
+	Stored Reader
 	// AllowFor is catalog.Catalog.AllowFor.
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
@@ -108,7 +108,7 @@ func New(cfg Config) *Service {
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 		Unknown: s.unknownSeries, Ended: s.endedSeries, CatchUp: cfg.CatchUp, Containment: cfg.Containment,
 	})
-	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
+	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder, version: cfg.Replicas.ClusterVersion}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
 		Inherited: cfg.Inherited, Clock: cfg.Clock, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,
@@ -134,6 +134,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		noteRejected: s.cfg.NoteRejected,
 		tags:         s.cfg.Tags,
 		stored:       s.cfg.Stored,
+		awaited:      newAwaited(),
 		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}
