@@ -123,11 +123,7 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 			return nil
 		}
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
-		err := r.replayFile(ctx, from, p, users)
-		if err != nil {
-			r.noteLacking(users...)
-		}
-		return r.goOn(err, "%s", r.fileName(p))
+		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
 	}
 	return r.run(ctx, len(m.Archives), progress)
 }
@@ -373,6 +369,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	body, err := from.open(ctx, r.fileName(p))
 	if err != nil {
+		r.noteLacking(users...)
 		return err
 	}
 	defer body.Close()
@@ -381,6 +378,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	replica, err := unpackReplica(p, body, &a.SHA256, func(dir vfs.FS) error { return unpackEarlier(ctx, from, p, a.Earlier, dir) })
 	if err != nil {
+		r.noteLacking(users...)
 		return err
 	}
 	return r.replayReplica(ctx, replica, users, r.Began)
@@ -406,7 +404,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 			return err
 		}
 		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
-		if len(replica.lostOf(t)) > 0 || err != nil {
+		if len(replica.lostOf(t)) > 0 {
 			r.noteLacking(t)
 		}
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {

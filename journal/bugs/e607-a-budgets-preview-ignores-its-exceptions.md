@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: The UI
-
-**This bug is open.**
-
-## Known issue
-
-A budget's preview ignores its exceptions. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 met it in Chromium.
@@ -19,3 +9,11 @@ An outside test of f5a61808 met it in Chromium.
 - **Steps:** Store a budget with `values`, and preview a new limit for its label
 - **Expected:** What Save will do
 - **Got:** The preview ignores the exceptions, and Save keeps them
+
+## The fix
+
+The trial of a budget has the exceptions of the stored one for its label.
+
+## The test
+
+`TestTheFormOfBudgetsMisreadsNothingAndAsksBeforeOneEnds`.

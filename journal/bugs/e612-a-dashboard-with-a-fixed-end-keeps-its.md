@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-A dashboard with a fixed end keeps its error. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 met it in Chromium.
@@ -15,3 +9,11 @@ An outside test of f5a61808 met it in Chromium.
 - **Steps:** Open a dashboard with a fixed end in an outage, and mend that
 - **Expected:** It asks again
 - **Got:** "No working majority" stays
+
+## The fix
+
+A page that does not refresh still asks again every 15 s after an outage, and a panel also while its answer is incomplete.
+
+## The test
+
+`TestADashboardWithAFixedEndAsksAgainAfterAnOutage`.

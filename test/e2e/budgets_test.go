@@ -68,6 +68,7 @@ remote_write: [{url: "%s/api/v1/write", queue_config: {batch_send_deadline: 500m
 	require.NotContains(t, pager.history(), "TidemarkSeriesLimit firing")
 	b.open("/budgets")
 	b.sees(".budget", "300 of 300")
+	eval[any](b, "window.confirm = () => true, 0")
 	b.click("button.remove")
 	b.sees("main", "This tenant has no budget")
 }

@@ -130,3 +130,6 @@ export async function call<T>(path: string, signal: AbortSignal, form?: Record<s
   const body = form && new URLSearchParams(Object.entries(form).map(([k, v]) => [k, `${v}`]));
   return (await request(path, { method: form ? "POST" : "GET", body, signal })).json();
 }
+
+/** Whether a call failed without a refusal, so that a change may have been made, and another try may succeed. */
+export const isOutage = (failure?: Failure) => !!failure && (failure.status === 0 || failure.status >= 500);

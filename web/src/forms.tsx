@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { Failure } from "./api";
+import { isOutage, type Failure } from "./api";
 import { duration, sentence } from "./format";
 import { Notice, type Titled } from "./parts";
 import "./forms.css";
@@ -10,10 +10,7 @@ import "./forms.css";
 /** Says why a change failed, if it did. Only a refusal proves that it was not made. */
 export const Refused = ({ failure }: { failure?: Failure }) =>
   failure && (
-    <Notice
-      tone="bad"
-      title={failure.status === 0 || failure.status >= 500 ? "It may or may not have been done" : "Not done"}
-    >
+    <Notice tone="bad" title={isOutage(failure) ? "It may or may not have been done" : "Not done"}>
       {sentence(failure.message)}
     </Notice>
   );
@@ -45,10 +42,13 @@ export function Input({
   list,
   mistake,
   secret,
-}: InputProps & { placeholder?: string; list?: string; mistake?: string; secret?: boolean }) {
+  unread,
+}: InputProps & { placeholder?: string; list?: string; mistake?: string; secret?: boolean; unread?: boolean }) {
   // The element keeps what is being typed, whatever is drawn meanwhile.
   const input = useRef<HTMLInputElement>(null);
   useLayoutEffect(() => void (input.current!.value = `${value ?? ""}`), [value]);
+  // A dialog stays open for a text that could not be read, and so has not been taken.
+  useLayoutEffect(() => input.current!.setCustomValidity((unread && mistake) || ""), [mistake]);
   // A line of its own would move the button that the user is about to click.
   const marked = mistake && (
     <span class="mistake bad toned" role="alert">
@@ -79,7 +79,17 @@ export function DurationInput({ set, ...rest }: InputProps & { placeholder?: str
     setMistake(duration(text) === undefined ? "like 30s, 5m or 2h" : "");
     set(duration(text) ?? text);
   };
-  return <Input {...rest} set={take} mistake={mistake} />;
+  return <Input {...rest} set={take} mistake={mistake} unread />;
+}
+
+/** Hands over a number, or undefined for an empty field. Any other text is marked as a mistake, and changes nothing. */
+export function NumberInput({ set, ...rest }: Omit<InputProps, "set"> & { set: (value?: number) => void }) {
+  const [mistake, setMistake] = useState("");
+  const take = (text: string) => {
+    setMistake(isFinite(+text) ? "" : "a number like 0.8 or 1000");
+    if (isFinite(+text)) set(text === "" ? undefined : +text);
+  };
+  return <Input {...rest} set={take} mistake={mistake} unread />;
 }
 
 export const Select = ({
@@ -125,7 +135,9 @@ export function Dialog({ title, close, closing = "Done", children }: Titled & { 
   const dialog = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => dialog.current!.showModal(), []);
   // A field that is marked invalid holds an edit that closing would lose.
-  const mayClose = () => [...dialog.current!.querySelectorAll("textarea")].every((area) => area.reportValidity());
+  const fields = closing === "Done" ? "textarea, input" : "textarea";
+  const mayClose = () =>
+    [...dialog.current!.querySelectorAll<HTMLInputElement>(fields)].every((field) => field.reportValidity());
   return (
     <dialog ref={dialog} onClose={close} onCancel={(e) => mayClose() || e.preventDefault()}>
       <div class="stack">

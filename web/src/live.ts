@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import { tenantID } from "./address";
-import { Failure, call, now } from "./api";
+import { Failure, call, isOutage, now } from "./api";
 
 /** The last good value stays beside a later failure, so that a page can show it as stale. */
 export interface Live<T> {
@@ -14,13 +14,14 @@ export interface Live<T> {
 /**
  * Loads a value whenever key changes, and again every so many seconds unless that is 0.
  * It spares the cluster: one call at a time, fewer if they are slow, and none from a hidden tab.
- * Each call first waits for wanted, if that is given.
+ * Each call first waits for wanted, if that is given. Even if every is 0, it asks again after an outage, or while isShort holds.
  */
 export function useLive<T>(
   key: string,
   every: number,
   load: (signal: AbortSignal) => Promise<T>,
   wanted?: () => Promise<void>,
+  isShort?: (value: T) => boolean,
 ): Live<T> {
   const blank = { key, at: 0, took: 0 };
   const [state, setState] = useState<Live<T> & { key: string }>(blank);
@@ -28,6 +29,7 @@ export function useLive<T>(
     const ended = new AbortController();
     let timer = 0;
     let lastTook = 0;
+    let wasPrompt = false;
     const markOld = () =>
       setState((old) =>
         old.key === key && old.value
@@ -39,19 +41,31 @@ export function useLive<T>(
       if (ended.signal.aborted) return;
       const began = performance.now();
       // A heavy query may take minutes, so an overdue call goes on while the value is shown as old.
-      const overdue = setTimeout(markOld, Math.max(10_000, Math.min(30_000, 2 * lastTook)));
+      let isPrompt = true;
+      const overdue = setTimeout(
+        () => ((isPrompt = false), markOld()),
+        Math.max(10_000, Math.min(30_000, 2 * lastTook)),
+      );
       const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(timeoutFor(every))])).then(
         (value) => ({ value, at: now(), took: (performance.now() - began) / 1000, failure: undefined }),
         (failure: Failure) => ({ failure }),
       );
       clearTimeout(overdue);
-      lastTook = performance.now() - began;
+      const took = performance.now() - began;
+      // The answer to a call that has stalled is about the time at which it began, so the old value keeps its mark.
+      // If the next is as slow, the query is just heavy.
+      const stalled = every > 0 && wasPrompt && !isPrompt && !outcome.failure;
+      wasPrompt = isPrompt;
+      lastTook = took;
       if (ended.signal.aborted) return;
+      if (stalled) return void whenVisible();
       setState((old) => ({ ...(old.key === key ? old : blank), ...outcome }));
       const hopeless = [400, 401, 403, 422].includes(outcome.failure?.status ?? 0);
-      if (every && !hopeless) timer = setTimeout(whenVisible, Math.max(every * 1000, performance.now() - began));
+      const mayMend = "value" in outcome ? isShort?.(outcome.value) : isOutage(outcome.failure);
+      const pause = every || (mayMend ? retryAfter : 0);
+      if (pause && !hopeless) timer = setTimeout(whenVisible, Math.max(pause * 1000, took));
     };
-    const whenVisible = () =>
+    const whenVisible = (): unknown =>
       document.hidden
         ? document.addEventListener("visibilitychange", whenVisible, { once: true, signal: ended.signal })
         : tick();
@@ -63,6 +77,9 @@ export function useLive<T>(
   }, [key]);
   return state.key === key ? state : blank;
 }
+
+/** Seconds. */
+const retryAfter = 15;
 
 /** Milliseconds. A frozen node must not leave a page that refreshes often looking healthy. */
 const timeoutFor = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000;

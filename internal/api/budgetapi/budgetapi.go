@@ -49,6 +49,11 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	if t, ok := cfg.Tenant(id); ok {
 		budgets := t.Settings.SeriesBudgets
 		if isTrial {
+			for _, stored := range budgets {
+				if stored.Label == trial.Label {
+					trial.Values = stored.Values // A new limit leaves the exceptions as they are.
+				}
+			}
 			budgets = tenant.SeriesBudgets{trial}
 		}
 		for _, b := range budgets {

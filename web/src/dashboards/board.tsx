@@ -1,6 +1,6 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { Link, go, here, numberParam, page, params } from "../address";
-import { Failure, unlessMissing } from "../api";
+import { Failure, isOutage, unlessMissing } from "../api";
 import { seconds, sentence } from "../format";
 import { gridOf, stepFor } from "../graph/result";
 import { TimeControls } from "../graph/time";
@@ -109,6 +109,12 @@ interface EditingProps {
 function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const [settingsOpen, setSettingsOpen] = useState(false);
   const { run, busy, failure } = useAction();
+  // What was edited during a save would be lost when that ends the draft.
+  useLayoutEffect(() => {
+    const main = document.querySelector("main")!;
+    main.inert = busy;
+    return () => void (main.inert = false);
+  }, [busy]);
   const dropGuard = useLeavingGuard(draft !== saved.dashboard);
   const leave = (id: string) => {
     dropGuard();
@@ -131,12 +137,16 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
       },
     );
   const edited = { ...saved, dashboard: draft };
-  // After a conflict, the version that was opened is no longer the saved one.
+  // After a conflict, or a save whose answer was lost, the version that was opened may no longer be the saved one.
   const discard = () =>
-    failure instanceof Conflict
+    failure instanceof Conflict || (isOutage(failure) && saved.id)
       ? run(
           () => load(saved.id).catch(unlessMissing),
           (theirs) => {
+            if (isOutage(failure) && theirs && theirs.etag !== saved.etag)
+              alert(
+                "The dashboard has been saved since you opened it, perhaps by your last try. This is that version.",
+              );
             if (theirs) setSaved(theirs);
             leave(theirs?.id ?? "");
           },

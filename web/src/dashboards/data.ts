@@ -10,6 +10,7 @@ import {
   numberOf,
   remarksOf,
   stepFor,
+  worstOf,
   type Grid,
   type Result,
   type Series,
@@ -50,10 +51,29 @@ export async function fetchResults(panel: Panel, scope: Resolved[], view: View, 
   const grid = gridOf(view.range, view.end, Math.max(stepFor(view.range), Math.ceil(interval)));
   const queries = (panel.queries ?? []).filter((q) => q.expr);
   return Promise.all(
-    queries.map((q) =>
-      ask(inQuery(q.expr, scope, grid, interval), grid, !!q.instant && !isOverTime(panel), maxSeries, signal),
-    ),
+    queries.map(async (q) => {
+      const get = (instant: boolean) => ask(inQuery(q.expr, scope, grid, interval), grid, instant, maxSeries, signal);
+      if (isOverTime(panel) || q.instant || (panel.reduce ?? "last") !== "last")
+        return get(!!q.instant && !isOverTime(panel));
+      return withPresent(...(await Promise.all([get(false), get(true)])));
+    }),
   );
+}
+
+/**
+ * The last whole step of a long range is up to hours old, so a panel's last value is asked for apart. The range only
+ * gives the series that have ended, whose `value` is then NaN.
+ */
+function withPresent(range: Result, present: Result): Result {
+  const keyOf = (s: Series) => JSON.stringify(s.metric);
+  const all = new Map(range.series.map((s): [string, Series] => [keyOf(s), { ...s, value: [range.grid.end, "NaN"] }]));
+  for (const s of present.series) all.set(keyOf(s), { ...all.get(keyOf(s)), ...s });
+  return {
+    ...range,
+    answer: worstOf([range.answer, present.answer]),
+    series: [...all.values()].slice(0, maxSeries),
+    cut: range.cut || present.cut || all.size > maxSeries,
+  };
 }
 
 const legendOf = (format: string, labels: Labels) =>
@@ -75,7 +95,10 @@ function lineOf(panel: Panel, query: number, series: Series, grid: Grid, scope: 
     ...own,
     labels,
     query,
-    values: value ? [isNaN(numberOf(value[1])) ? null : numberOf(value[1])] : columnOf(series, grid, canShow),
+    values: [
+      ...(series.values || !value ? columnOf(series, grid, canShow) : []),
+      ...(value ? [isNaN(numberOf(value[1])) ? null : numberOf(value[1])] : []),
+    ],
     format: (v: number) => panel.mappings?.[v] ?? (isFinite(v) ? number(v) : `${v}`.replace("Infinity", "∞")),
   };
 }

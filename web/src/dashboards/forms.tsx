@@ -3,15 +3,14 @@ import { Editor } from "../explore/editor";
 import { duration, seconds, span } from "../format";
 import { statisticNames, type Statistic } from "../graph/line";
 import { units } from "../graph/units";
-import { Check, Dialog, DurationInput, Input, Select } from "../forms";
+import { Check, Dialog, DurationInput, Input, NumberInput, Select } from "../forms";
 import { Notice, type Tone } from "../parts";
 import { isOverTime, type View } from "./data";
 import { checkShape, columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
 import { Tile } from "./tile";
 import { isQuery, sharedName, type Resolved } from "./variables";
 
-const numberOf = (text: string) => (text === "" || isNaN(+text) ? undefined : +text);
-const within = (text: string, most: number) => Math.min(most, Math.max(1, Math.round(+text) || 1));
+const within = (most: number, value = 1) => Math.min(most, Math.max(1, Math.round(value)));
 const listed = (values: string[]) => Object.fromEntries(values.map((value) => [value, value]));
 
 export const repeatOptions = (scope: Resolved[]) => ({ "": "Nothing", ...listed(scope.map((r) => r.variable.name)) });
@@ -43,15 +42,15 @@ export function PanelForm({ panel, scope, view, set, close }: PanelProps) {
           set={(type) => change({ type: type as Panel["type"] })}
         />
         <Input label="Unit" list="units" value={panel.unit} set={(unit) => change({ unit: unit || undefined })} />
-        <Input label="Decimals" value={panel.decimals} set={(text) => change({ decimals: numberOf(text) })} />
-        <Input label="Minimum" value={panel.min} set={(text) => change({ min: numberOf(text) })} />
-        <Input label="Maximum" value={panel.max} set={(text) => change({ max: numberOf(text) })} />
-        <Input
+        <NumberInput label="Decimals" value={panel.decimals} set={(decimals) => change({ decimals })} />
+        <NumberInput label="Minimum" value={panel.min} set={(min) => change({ min })} />
+        <NumberInput label="Maximum" value={panel.max} set={(max) => change({ max })} />
+        <NumberInput
           label={`Width, of ${columns}`}
           value={panel.width}
-          set={(text) => change({ width: within(text, columns) })}
+          set={(width) => change({ width: within(columns, width) })}
         />
-        <Input label="Height" value={panel.height} set={(text) => change({ height: within(text, 40) })} />
+        <NumberInput label="Height" value={panel.height} set={(height) => change({ height: within(40, height) })} />
         <Select
           label="Repeat for"
           value={panel.repeat}
@@ -130,12 +129,12 @@ function GraphFields({ panel: { stacked, shares, legend }, change }: FieldsProps
 
 function FigureFields({ panel: { reduce = "last", thresholds = [] }, change }: FieldsProps) {
   const threshold = (label: string, tone: Tone) => {
-    const set = (text: string) => {
+    const set = (from?: number) => {
       const others = thresholds.filter((t) => t.tone !== tone || t.from === undefined);
-      const all = numberOf(text) === undefined ? others : [...others, { from: +text, tone }];
+      const all = from === undefined ? others : [...others, { from, tone }];
       change({ thresholds: all.sort((a, b) => (a.from ?? -Infinity) - (b.from ?? -Infinity)) });
     };
-    return <Input label={label} value={thresholds.findLast((t) => t.tone === tone)?.from} set={set} />;
+    return <NumberInput label={label} value={thresholds.findLast((t) => t.tone === tone)?.from} set={set} />;
   };
   return (
     <>

@@ -3,7 +3,7 @@
 
 import { seconds } from "../format";
 import { convertPanel } from "./import-panel";
-import { columns, type Dashboard, type Row, type Variable } from "./model";
+import { columns, slowestRefresh, type Dashboard, type Row, type Variable } from "./model";
 
 /** The format has no schema that all its versions follow, so it is read field by field. */
 export type Foreign = any;
@@ -33,6 +33,8 @@ export function convert(json: Foreign): Imported {
   for (const { name, builtIn } of from.annotations?.list ?? []) if (!builtIn) omitIn(name)("Annotations");
   const range = from.time?.to === "now" ? seconds(`${from.time.from}`.replace("now-", "")) : 0;
   if (from.time && !range) omitIn(`${from.time.from} to ${from.time.to}`)("The time range");
+  const refresh = seconds(`${from.refresh}`);
+  if (refresh && refresh < slowestRefresh) omitIn(from.refresh)("The refresh interval, which goes by the time range");
 
   const variables = (from.templating?.list ?? []).flatMap((v: Foreign) => convertVariable(v, omitIn(v.name)) ?? []);
   const rows = rowsOf(from).map(({ title, collapsed, repeat, panels }): Row => ({

@@ -46,6 +46,9 @@ export const panelTypes = {
   table: "Table",
 };
 
+/** The most seconds between two refreshes of a panel, however long its range. */
+export const slowestRefresh = 60;
+
 export const columns = 24;
 
 export interface Panel extends Look {

@@ -8,7 +8,7 @@ import { useLive } from "../live";
 import { Status } from "../parts";
 import { dataOf, fetchResults, maxSeries, type Data, type View } from "./data";
 import { Bars, Gauges, Numbers, Table } from "./figures";
-import { columns, viewOf, type Panel } from "./model";
+import { columns, slowestRefresh, viewOf, type Panel } from "./model";
 import { inText, valuesOf, type Resolved } from "./variables";
 
 /** Resolves once an element is on the screen, or nearly. */
@@ -41,12 +41,13 @@ export function Tile({ panel, scope, view, place = "", children }: Props) {
   const { queries = [], type, interval } = panel;
   const values = scope.map((r) => r.mistake ?? valuesOf(r));
   const key = JSON.stringify([queries, type, interval, view.range, view.end, view.interval, values]);
-  const every = view.end ? 0 : Math.max(15, view.range / 500);
+  const every = view.end ? 0 : Math.min(slowestRefresh, Math.max(15, view.range / 500));
   const live = useLive(
     key,
     every,
     (signal) => fetchResults(panel, scope, view, signal),
     () => onScreen(element),
+    (results) => results.some((r) => !r.answer.tidemark.complete),
   );
   const { value: results, failure } = live;
   const data = useMemo(() => (results?.length ? dataOf(panel, results, scope) : undefined), [results, panel]);

@@ -90,6 +90,14 @@ export async function ask(
   return { query, answer, series: series.slice(0, most), cut: series.length > most, grid };
 }
 
+/** Joins what some answers say of how far they can be trusted. */
+export const worstOf = (answers: Answer<unknown>[]): Answer<unknown> => ({
+  ...answers[0],
+  warnings: [...new Set(answers.flatMap((a) => a.warnings ?? []))],
+  infos: [...new Set(answers.flatMap((a) => a.infos ?? []))],
+  tidemark: { ...answers[0].tidemark, complete: answers.every((a) => a.tidemark.complete) },
+});
+
 /** Like ask, for a grid of any number of steps. The answer is as trustworthy as the worst of its parts. */
 export async function askInParts(query: string, grid: Grid, most: number, signal: AbortSignal): Promise<Result> {
   const next = grid.start + maxSteps * grid.step;
@@ -108,13 +116,7 @@ export async function askInParts(query: string, grid: Grid, most: number, signal
       histograms: [...(before?.histograms ?? []), ...histograms],
     });
   }
-  const answers = parts.map((part) => part.answer);
-  const answer = {
-    ...answers[0],
-    warnings: [...new Set(answers.flatMap((a) => a.warnings ?? []))],
-    infos: [...new Set(answers.flatMap((a) => a.infos ?? []))],
-    tidemark: { ...answers[0].tidemark, complete: answers.every((a) => a.tidemark.complete) },
-  };
+  const answer = worstOf(parts.map((part) => part.answer));
   const cut = joined.size > most || parts.some((part) => part.cut);
   return { query, answer, series: [...joined.values()].slice(0, most), cut, grid };
 }

@@ -50,11 +50,16 @@ export function BudgetsPage() {
       (tenant) => editBudget(tenant, label, edit),
       () => (setEdits((n) => n + 1), go(here({ label: "", max_series: "" }), "replaceState")),
     );
+  const mayEnd = (label: string) =>
+    !live.value?.data.some((s) => s.label === label && !s.dry_run) ||
+    confirm(`Stop enforcing the budget of ${label}? One value's burst can then fill the tenant.`);
   const setDryRun = (label: string, dry_run: boolean) =>
-    (dry_run || mayLose(label)) && change(label, (old) => old && { ...old, dry_run });
-  const [label, max_series] = [param("label"), numberParam("max_series")];
+    (dry_run ? mayEnd : mayLose)(label) && change(label, (old) => old && { ...old, dry_run });
+  const isMatcher = /[="{]/.test(param("label"));
+  const label = isMatcher ? "" : param("label");
+  const max_series = /^\d+$/.test(param("max_series")) ? numberParam("max_series") : 0;
   const save = (dry_run: boolean) =>
-    (dry_run || mayLose(label)) && change(label, (old) => ({ ...old, label, max_series, dry_run }));
+    (dry_run ? mayEnd : mayLose)(label) && change(label, (old) => ({ ...old, label, max_series, dry_run }));
   return (
     <>
       <TenantTabs />
@@ -62,12 +67,18 @@ export function BudgetsPage() {
         A budget caps the active series of each value of a label, so that one job's burst leaves the others alone.
       </p>
       <div class="row controls">
-        <Input label="Label" placeholder="job" value={label} set={(label) => go(here({ label }))} />
+        <Input
+          label="Label"
+          placeholder="job"
+          value={param("label")}
+          mistake={isMatcher ? "only its name, like job" : ""}
+          set={(label) => go(here({ label }))}
+        />
         <Input
           label="Series for each value"
           placeholder="50,000"
           value={param("max_series")}
-          mistake={param("max_series") && !(max_series && Number.isInteger(max_series)) ? "a whole number" : ""}
+          mistake={param("max_series") && !max_series ? "a whole number" : ""}
           set={(text) => go(here({ max_series: text.replace(/,(?=\d{3}\b)/g, "") }))}
         />
         <button class="dry-run" disabled={busy || !label || !max_series} onClick={() => save(true)}>
@@ -78,7 +89,7 @@ export function BudgetsPage() {
         </button>
       </div>
       <Refused failure={failure} />
-      {label && <Trial label={label} limit={Math.floor(max_series)} />}
+      {label && <Trial label={label} limit={max_series} />}
       <Await live={live}>
         {({ data }) =>
           data.length === 0 && !label ? (
@@ -89,7 +100,11 @@ export function BudgetsPage() {
                 <button class="flip" disabled={busy} onClick={() => setDryRun(s.label, !s.dry_run)}>
                   {s.dry_run ? "Enforce" : "Make it a dry run"}
                 </button>
-                <button class="remove" disabled={busy} onClick={() => change(s.label, () => undefined)}>
+                <button
+                  class="remove"
+                  disabled={busy}
+                  onClick={() => mayEnd(s.label) && change(s.label, () => undefined)}
+                >
                   Remove
                 </button>
               </Values>
