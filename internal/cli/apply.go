@@ -33,6 +33,8 @@ type change struct {
 	Prunes bool `json:"prunes,omitempty"`
 
 	do func() error
+	// onlyPins says that it sets what is in force already, so that the tenant does not differ yet.
+	onlyPins bool
 	// doubt is a reason to make none of the changes.
 	doubt error
 }
@@ -78,7 +80,7 @@ func (c *invocation) diffFolder(root string, external externalLabelsFlag, p prun
 	if err != nil {
 		return err
 	}
-	changes = slices.DeleteFunc(changes, func(ch change) bool { return ch.Prunes && !p.prune })
+	changes = slices.DeleteFunc(changes, func(ch change) bool { return ch.onlyPins || (ch.Prunes && !p.prune) })
 	for _, ch := range changes {
 		if ch.doubt != nil {
 			fmt.Fprintln(c.log, "warning:", ch.doubt)

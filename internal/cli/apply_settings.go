@@ -69,7 +69,11 @@ func (c *invocation) planSettings(f *folder) (changes []change, _ error) {
 		values tenant.Overrides
 	}{{adminPath, secrets}, {adminPath, operators}, {settingsPath, teams}} {
 		if len(part.values) > 0 {
-			changes = append(changes, c.changeOfSettings(part.path, present.Settings, part.values))
+			ch := c.changeOfSettings(part.path, present.Settings, part.values)
+			ch.onlyPins = !slices.ContainsFunc(slices.Collect(maps.Keys(part.values)), func(name string) bool {
+				return !isInForce(present.Settings, name, f.settings[name])
+			})
+			changes = append(changes, ch)
 		}
 	}
 	return changes, nil
@@ -104,6 +108,12 @@ func isSettled(t adminapi.Tenant, name string, value json.RawMessage, isAdmin bo
 		return !isSet
 	}
 	return t.Has(name, value) && (isSet || (!isAdmin && !tenant.MayChange(name)))
+}
+
+// isInForce reports whether a setting has a value, whoever has set it.
+func isInForce(s tenant.Settings, name string, value json.RawMessage) bool {
+	s.OwnLimits = nil // They would hide a value that raises one of them.
+	return s.Has(name, value)
 }
 
 // currentTenant returns the caller's tenant, and waits for a node that knows it to be current.

@@ -11,3 +11,7 @@ f5a61808 is released, so this build writes versions 11 and 12, and a cluster of 
 | The ruler's tests of groups without an anchor | Kept, since such groups are stored |
 | `TestWhoIsHeldWhenSomeOfThirtyThousandTenantsFallBehind` | It had run with version 10's holds without saying so. It now runs with the default ones, counts a hold for all tenants as 30,000, and expects the same numbers |
 | `TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall` | It had run at version 9. It now fills the room of version 11, and compares it with the limit of an answer, in which that version sends the catalog |
+
+## The second reader's verdict
+
+As strict, with a gap: the two tests of naming had been the only ones in which a mixed cluster, and a return to the last release, rename no series. `TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries` is therefore back with its old steps, from f5a61808, beside the full stop. The test of Datadog's tags is about tenants from before version 11, so it has only the full stop.

@@ -31,7 +31,11 @@ func TestATeamCannotLiftWhatTheAdministratorHasApplied(t *testing.T) {
 		return call(method, n.URL+"/api/v1/settings", body, bearer(token)...)
 	}
 	teams.run(t, "apply "+settingsFolder(t, "max_series: 10"), 0)
-	administrators.run(t, "apply "+settingsFolder(t, "max_series: 1000\nblocked_queries: [{pattern: up}]"), 0)
+	require.Empty(t, administrators.run(t, "diff "+settingsFolder(t, "max_series: 10"), 0))
+	applied := settingsFolder(t, "max_series: 1000\nblocked_queries: [{pattern: up}]")
+	administrators.run(t, "diff "+applied, 3, "+max_series: 1000")
+	administrators.run(t, "apply "+applied, 0)
+	require.Empty(t, teams.run(t, "diff "+applied, 0))
 	require.Equal(t, http.StatusBadRequest, settings("PUT", `{"max_series": 2000}`).status)
 	require.Equal(t, http.StatusOK, settings("PUT", `{"blocked_queries": []}`).status)
 	require.Regexp(t, `"max_series":1000,.*"pattern":"up"`, settings("GET", "").body)

@@ -94,14 +94,14 @@ func endings() map[string]func(staff) (credential string, end func()) {
 	}
 }
 
-// holdBody begins a request, and returns the way to finish it. That is nil if the route reads no body.
+// holdBody sends all of a request but the end of its body, and returns the way to finish it. That is nil if the route reads no body.
 func holdBody(t *testing.T, n *localcluster.Node, credential, method, path string) (finish func() *http.Response) {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(n.URL, "http://"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nX-Scope-OrgID: a\r\n"+
-		"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n", method, path, credential)
+		"Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n", method, path, credential)
 	require.NoError(t, err)
 	answers := bufio.NewReader(conn)
 	first, err := http.ReadResponse(answers, nil)
@@ -109,8 +109,14 @@ func holdBody(t *testing.T, n *localcluster.Node, credential, method, path strin
 	if first.StatusCode != http.StatusContinue {
 		return nil
 	}
+	value := "{}"
+	if strings.HasSuffix(path, "/v2/alerts") {
+		value = "[]"
+	}
+	_, err = io.WriteString(conn, "2\r\n"+value+"\r\n")
+	require.NoError(t, err)
 	return func() *http.Response {
-		_, err := io.WriteString(conn, "{}")
+		_, err := io.WriteString(conn, "0\r\n\r\n")
 		require.NoError(t, err)
 		last, err := http.ReadResponse(answers, nil)
 		require.NoError(t, err)

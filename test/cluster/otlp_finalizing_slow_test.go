@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -82,7 +83,16 @@ func writeEveryNaming(t *testing.T, n *localcluster.Node, began, second int64) {
 
 func TestUpgradingFromVersion10RenamesAndDoublesNoSeries(t *testing.T) {
 	t.Parallel()
-	last := clustertest.BuildCommit(t, clustertest.Version10)
+	upgradeEveryNaming(t, clustertest.Version10)
+}
+
+func TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries(t *testing.T) {
+	t.Parallel()
+	upgradeEveryNaming(t, clustertest.LastRelease)
+}
+
+func upgradeEveryNaming(t *testing.T, from string) {
+	last, rolls := clustertest.BuildCommit(t, from), from == clustertest.LastRelease
 	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 3, Partitions: 4})
 	began, second := time.Now().Unix()-200, int64(0)
 	goOn := func(nodes ...*localcluster.Node) {
@@ -99,8 +109,18 @@ func TestUpgradingFromVersion10RenamesAndDoublesNoSeries(t *testing.T) {
 	goOn(c.Nodes...)
 	oldBackup := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+oldBackup, 0)
+	if rolls {
+		startWith(t, c.Nodes[0], clustertest.Binary(t))
+		require.NoError(t, c.WaitReady(patiently(t)))
+		goOn(c.Nodes...)
+		restartAllWith(t, c, last)
+		goOn(c.Nodes...)
+	}
 	restartAllWith(t, c, clustertest.Binary(t))
 	goOn(c.Nodes...)
+	if rolls {
+		eventually(t, func(t *assert.CollectT) { shell{node: c.Nodes[0]}.run(t, "upgrade finalize", 0) })
+	}
 	awaitFinalized(t, c.Nodes[0])
 	goOn(c.Nodes...)
 

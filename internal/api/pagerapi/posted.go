@@ -82,6 +82,9 @@ func (r *request) decodeInParts(take func(part []PostableAlert, read int64) erro
 	if err == nil {
 		_, err = decoder.Token()
 	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, room) // The request is judged again at its end.
+	}
 	switch {
 	case err == nil:
 		return take(part, decoder.InputOffset())

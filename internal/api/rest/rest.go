@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -72,7 +73,12 @@ func readJSON(w http.ResponseWriter, r *http.Request, v any, maxBytes int64) err
 	}
 	body := json.NewDecoder(text)
 	body.DisallowUnknownFields()
-	return body.Decode(v)
+	if err := body.Decode(v); err != nil {
+		return err
+	}
+	// The end of the body is where a request is judged again, and where it shows whether its client still waits.
+	_, err := io.Copy(io.Discard, text)
+	return err
 }
 
 // JSON answers with v as the whole body.
