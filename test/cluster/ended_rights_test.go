@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -86,10 +87,12 @@ func endings() map[string]func(staff) (credential string, end func()) {
 			return s.makeAdmin(maker.Token, "").Token, func() { s.revoke("/admin/tokens/" + maker.ID) }
 		},
 		"a revoked person": func(s staff) (string, func()) {
-			return s.signIn("Ann-1", "ann@example.com"), func() { s.revoke("/admin/people/ANN@example.com") }
+			name := rand.Text()
+			return s.signIn(name, name+"@example.com"), func() { s.revoke("/admin/people/" + strings.ToLower(name) + "@example.com") }
 		},
 		"made by a revoked person": func(s staff) (string, func()) {
-			return s.makeAdmin(s.signIn("Bob-2", ""), "").Token, func() { s.revoke("/admin/people/bOB-2") }
+			name := rand.Text()
+			return s.makeAdmin(s.signIn(name, ""), "").Token, func() { s.revoke("/admin/people/" + strings.ToLower(name)) }
 		},
 	}
 }
@@ -131,24 +134,22 @@ func TestNoRouteTakesABodyThatComesAfterItsRightHasEnded(t *testing.T) {
 			t.Parallel()
 			s := startStaff(t, 1)
 			routes := decode[map[string]string](t, s.await(adminToken, "GET", "/admin/routes", "", http.StatusOK))
-			credential, end := grant(s)
-			held := map[string]func() *http.Response{}
+			var held []string
 			for pattern, need := range routes {
 				method, path, _ := strings.Cut(pattern, " ")
 				if need == "public" || need == "write" || need == "read" || (method != "POST" && method != "PUT") {
 					continue
 				}
+				credential, end := grant(s)
 				if finish := holdBody(t, s.Nodes[0], credential, method, regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")); finish != nil {
-					held[pattern] = finish
+					held = append(held, pattern)
+					end()
+					got := finish()
+					body, _ := io.ReadAll(got.Body)
+					assert.Regexp(t, "^(401 .*revoked|503 .*suspended)", fmt.Sprint(got.StatusCode, " ", string(body)), pattern)
 				}
 			}
 			require.Contains(t, held, "PUT /api/v1/dashboards/{id}")
-			end()
-			for pattern, finish := range held {
-				got := finish()
-				body, _ := io.ReadAll(got.Body)
-				assert.Regexp(t, "^(401 .*revoked|503 .*suspended)", fmt.Sprint(got.StatusCode, " ", string(body)), pattern)
-			}
 		})
 	}
 }

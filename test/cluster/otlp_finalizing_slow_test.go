@@ -83,17 +83,17 @@ func writeEveryNaming(t *testing.T, n *localcluster.Node, began, second int64) {
 
 func TestUpgradingFromVersion10RenamesAndDoublesNoSeries(t *testing.T) {
 	t.Parallel()
-	upgradeEveryNaming(t, clustertest.Version10)
+	upgradeEveryNaming(t, false)
 }
 
 func TestUpgradingFromTheLastReleaseRenamesAndDoublesNoSeries(t *testing.T) {
 	t.Parallel()
-	upgradeEveryNaming(t, clustertest.LastRelease)
+	upgradeEveryNaming(t, true)
 }
 
-func upgradeEveryNaming(t *testing.T, from string) {
-	last, rolls := clustertest.BuildCommit(t, from), from == clustertest.LastRelease
-	c := clustertest.Start(t, localcluster.Config{Binary: last, Nodes: 3, Partitions: 4})
+// upgradeEveryNaming begins at version 10, whose tenants keep the old ways of naming series.
+func upgradeEveryNaming(t *testing.T, rolls bool) {
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildCommit(t, clustertest.Version10), Nodes: 3, Partitions: 4})
 	began, second := time.Now().Unix()-200, int64(0)
 	goOn := func(nodes ...*localcluster.Node) {
 		t.Helper()
@@ -110,6 +110,9 @@ func upgradeEveryNaming(t *testing.T, from string) {
 	oldBackup := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+oldBackup, 0)
 	if rolls {
+		last := clustertest.BuildCommit(t, clustertest.LastRelease)
+		restartAllWith(t, c, last)
+		eventually(t, func(t *assert.CollectT) { shell{node: c.Nodes[0]}.run(t, "upgrade finalize", 0, "at version 11.") })
 		startWith(t, c.Nodes[0], clustertest.Binary(t))
 		require.NoError(t, c.WaitReady(patiently(t)))
 		goOn(c.Nodes...)

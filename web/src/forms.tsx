@@ -47,8 +47,6 @@ export function Input({
   // The element keeps what is being typed, whatever is drawn meanwhile.
   const input = useRef<HTMLInputElement>(null);
   useLayoutEffect(() => void (input.current!.value = `${value ?? ""}`), [value]);
-  // A dialog stays open for a text that could not be read, and so has not been taken.
-  useLayoutEffect(() => input.current!.setCustomValidity((unread && mistake) || ""), [mistake]);
   // A line of its own would move the button that the user is about to click.
   const marked = mistake && (
     <span class="mistake bad toned" role="alert">
@@ -67,6 +65,7 @@ export function Input({
         placeholder={placeholder}
         list={list!}
         aria-invalid={!!mistake}
+        data-unread={(unread && mistake) || undefined}
       />
     </Field>
   );
@@ -135,9 +134,11 @@ export function Dialog({ title, close, closing = "Done", children }: Titled & { 
   const dialog = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => dialog.current!.showModal(), []);
   // A field that is marked invalid holds an edit that closing would lose.
-  const fields = closing === "Done" ? "textarea, input" : "textarea";
-  const mayClose = () =>
-    [...dialog.current!.querySelectorAll<HTMLInputElement>(fields)].every((field) => field.reportValidity());
+  const mayClose = () => {
+    const unread = closing === "Done" ? dialog.current!.querySelector<HTMLElement>("[data-unread]") : null;
+    unread?.focus();
+    return !unread && [...dialog.current!.querySelectorAll("textarea")].every((area) => area.reportValidity());
+  };
   return (
     <dialog ref={dialog} onClose={close} onCancel={(e) => mayClose() || e.preventDefault()}>
       <div class="stack">
