@@ -163,6 +163,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A chart that has run](a-chart-that-has-run.md) | current |
 | 2027-01-10 | [A first page: "host is down" for a host that dies with its agent](a-first-page.md) | current |
 | 2027-01-10 | [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md) | current |
+| 2027-01-10 | [A source with a name is always awaited](a-name-is-believed.md) | current |
 | 2027-01-10 | [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md) | partly replaced |
 | 2027-01-10 | [What does a rule cost once its tenant has one partition?](a-rule-on-its-own-node.md) | current |
 | 2027-01-10 | [A server of our own for gRPC's port](a-server-for-grpc.md) | current |
@@ -173,9 +174,11 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [How does a heartbeat stay small when every tenant is in trouble?](bounded-heartbeats.md) | current |
 | 2027-01-10 | [Comparing old points before the log](comparing-before-the-log.md) | current |
 | 2027-01-10 | [A gap is confirmed before it changes an alert](confirmation.md) | current |
+| 2027-01-10 | [Copying beside the rounds, a slice at a time](copying-beside-the-rounds.md) | current |
 | 2027-01-10 | [Who may confirm a leap of the date?](each-source-confirms-a-leap.md) | current |
 | 2027-01-10 | [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md) | current |
 | 2027-01-10 | [Everything as code](everything-as-code.md) | current |
+| 2027-01-10 | [Fencing by epochs](fencing-by-epochs.md) | current |
 | 2027-01-10 | [What does following every sender cost, and should it go?](following-senders-cheaply.md) | current |
 | 2027-01-10 | [History is not active](history-is-not-active.md) | current |
 | 2027-01-10 | [Host tags are a join](host-tags-are-a-join.md) | current |
@@ -184,23 +187,29 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [How many partitions should a tenant have?](narrow-tenants.md) | current |
 | 2027-01-10 | [One pool for CI, filled by measured load](one-pool-for-ci.md) | current |
 | 2027-01-10 | [Can a small panel take one round trip?](one-round-trip.md) | current |
-| 2027-01-10 | [A series has one writer](one-writer.md) | current |
+| 2027-01-10 | [One source of a host's tags](one-source-of-host-tags.md) | current |
+| 2027-01-10 | [A series has one writer](one-writer.md) | replaced |
 | 2027-01-10 | [A recovery is a state with an end](open-recoveries.md) | current |
+| 2027-01-10 | [Every outgoing call goes by HTTP/1.1](outgoing-calls.md) | current |
 | 2027-01-10 | [How does an overload end by itself, and a slow machine slow nobody else?](overloads-that-end.md) | partly replaced |
 | 2027-01-10 | [How does the loss of one node cost its bystanders nothing?](reading-ahead.md) | partly replaced |
 | 2027-01-10 | [Which kinds of query still lose to the peer?](reads-by-kind.md) | partly replaced |
 | 2027-01-10 | [Why are a narrow tenant's large panels slower, and what do reads cost at full size?](reads-of-a-narrow-tenant.md) | current |
-| 2027-01-10 | [A standby cluster that can take over](regions.md) | current |
+| 2027-01-10 | [A standby cluster that can take over](regions.md) | partly replaced |
 | 2027-01-10 | [Connections that wait](resting-connections.md) | current |
 | 2027-01-10 | [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md) | current |
+| 2027-01-10 | [Rights that have ended](rights-that-have-ended.md) | current |
+| 2027-01-10 | [When may a resharding begin?](room-for-resharding.md) | current |
 | 2027-01-10 | [Rows in memory, and no shapes on the wire](rows.md) | current |
 | 2027-01-10 | [Must every node hold all rules?](rules-on-the-shelf.md) | current |
 | 2027-01-10 | [Rules owe the lost time](rules-owe-the-lost-time.md) | current |
 | 2027-01-10 | [What do real rules cost?](rules-that-keep-their-windows.md) | current |
+| 2027-01-10 | [A second writer is stored apart](second-writers-apart.md) | current |
 | 2027-01-10 | [Series budgets by label](series-budgets.md) | current |
 | 2027-01-10 | [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md) | current |
 | 2027-01-10 | [How does a series of a large metric find the one that it replaces?](siblings-by-their-times.md) | current |
 | 2027-01-10 | [When has a slow node missed a sender?](slow-handshakes.md) | current |
+| 2027-01-10 | [How long a notification may take](slow-receivers.md) | current |
 | 2027-01-10 | [What does a flood get, and what do dashboards keep?](spare-capacity.md) | current |
 | 2027-01-10 | [How is a large panel refreshed cheaply through any node?](standing-panels.md) | current |
 | 2027-01-10 | [The cost of a request](the-cost-of-a-request.md) | current |
@@ -209,8 +218,10 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md) | undone |
 | 2027-01-10 | [Version 8 leaves the bucket's protocol](version-8-leaves-the-bucket.md) | current |
 | 2027-01-10 | [How does the work for held tenants give way on a full node?](waiting-gives-way.md) | current |
+| 2027-01-10 | [What a copy and a takeover keep](what-a-takeover-keeps.md) | current |
 | 2027-01-10 | [What each tenant costs](what-a-tenant-costs.md) | current |
 | 2027-01-10 | [What may waiting cost the ruler, and who is told?](what-waiting-costs-the-ruler.md) | current |
+| 2027-01-10 | [What can vouch for a disk when its whole machine may have been rolled back?](witnesses-of-a-disk.md) | current |
 
 ## Records of runs, checks and reviews
 

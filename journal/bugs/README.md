@@ -7,32 +7,33 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Joining, replacing and recovering
 
 - [D562: `tidemark init` founded a second cluster while the first ran](d562-init-beside-a-running-cluster.md)
-- [E190: a tenant that is deleted at the standby, to be copied again, loses all its tokens there **(open)**](e190-a-copy-made-again-refuses-all-tokens.md)
-- [E191: an old cluster that returns after `recover` ends the gap's mark, though it has lost the gap's samples **(open)**](e191-a-recovered-old-cluster-ends-the-gap.md)
-- [E192: what the cut-off old cluster recorded is copied into the new one, which pages for a healthy host **(open)**](e192-the-old-clusters-records-page-in-the-new.md)
-- [E193: after some 70 deletions during one cut, the standby never catches up **(open)**](e193-a-standby-never-catches-up-after-many-deletions.md)
-- [E194: if a tenant is deleted and its name gets a new token during a cut, the standby revokes that token for good **(open)**](e194-a-new-token-of-a-deleted-name-is-revoked.md)
-- [E195: deleting a standby's copy resolves the live cluster's firing alerts **(open)**](e195-deleting-a-copy-resolves-the-live-alerts.md)
-- [E196: a node of the standby that was paused brings deleted samples back, for good **(open)**](e196-a-paused-standby-node-brings-deleted-samples-back.md)
-- [E197: a node of the standby that was paused applies an old document, which revokes newer tokens for good **(open)**](e197-a-paused-standby-node-undoes-later-edits.md)
-- [E198: after a promotion, alerts ignore `for`, and short spikes page **(open)**](e198-a-promotion-ignores-for.md)
-- [E199: a takeover resolves alerts that are still firing, and pages them again **(open)**](e199-a-takeover-resolves-open-alerts-and-pages-again.md)
-- [E200: a standby that is cut off expires samples by a retention that has been raised, and never copies them again **(open)**](e200-a-standby-expires-by-the-old-retention.md)
-- [E201: a standby that has been recovered cannot end its recovery, and stops copying at the next deletion **(open)**](e201-a-recovered-standby-cannot-end-its-recovery.md)
-- [E202: a copy takes the standby's own `confirm_seconds`, and pages for late samples after a takeover **(open)**](e202-a-copy-takes-the-standbys-confirm-seconds.md)
-- [E203: a standby passes its `--memory` while it copies history **(open)**](e203-the-first-copy-passes-the-standbys-memory.md)
-- [E204: a tenant that is deleted after a takeover runs again in the old cluster, pages, and is back for good **(open)**](e204-a-tenant-deleted-after-a-takeover-comes-back.md)
-- [E205: a true breach of an error ratio during a takeover never pages, though no sample is missing **(open)**](e205-an-error-ratio-in-a-takeover-never-pages.md)
-- [E206: after the first cluster is recovered with an old retention, the standby drops the only copy of the history **(open)**](e206-a-standby-drops-the-only-copy-after-a-recovery.md)
-- [E207: a paused node of the old cluster acknowledges writes after the gap has ended, and they are lost **(open)**](e207-a-paused-old-node-acknowledges-after-the-gap.md)
-- [E208: a tenant that the first cluster has forgotten is wiped at the standby by its sender's next write **(open)**](e208-a-forgotten-tenant-is-wiped-at-the-standby.md)
-- [E253: a standby without room for a burst takes the first cluster's node far past `--memory` **(open)**](e253-a-full-standby-overfills-the-first-cluster.md)
-- [E254: a standby's first copy takes the first cluster's node far past `--memory` **(open)**](e254-a-standbys-first-copy-overfills-the-first-cluster.md)
-- [E255: at a standby, one tenant's burst stops the copying of other tenants **(open)**](e255-a-burst-stops-other-tenants-copies.md)
-- [E505: senders that stay with the old cluster leave unmarked gaps **(open)**](e505-senders-that-stay-with-the-old-cluster-leave.md)
+- [E190: a tenant that is deleted at the standby, to be copied again, loses all its tokens there](e190-a-copy-made-again-refuses-all-tokens.md)
+- [E191: an old cluster that returns after `recover` ends the gap's mark, though it has lost the gap's samples](e191-a-recovered-old-cluster-ends-the-gap.md)
+- [E192: what the cut-off old cluster recorded is copied into the new one, which pages for a healthy host](e192-the-old-clusters-records-page-in-the-new.md)
+- [E193: after some 70 deletions during one cut, the standby never catches up](e193-a-standby-never-catches-up-after-many-deletions.md)
+- [E194: if a tenant is deleted and its name gets a new token during a cut, the standby revokes that token for good](e194-a-new-token-of-a-deleted-name-is-revoked.md)
+- [E195: deleting a standby's copy resolves the live cluster's firing alerts](e195-deleting-a-copy-resolves-the-live-alerts.md)
+- [E196: a node of the standby that was paused brings deleted samples back, for good](e196-a-paused-standby-node-brings-deleted-samples-back.md)
+- [E197: a node of the standby that was paused applies an old document, which revokes newer tokens for good](e197-a-paused-standby-node-undoes-later-edits.md)
+- [E198: after a promotion, alerts ignore `for`, and short spikes page](e198-a-promotion-ignores-for.md)
+- [E199: a takeover resolves alerts that are still firing, and pages them again](e199-a-takeover-resolves-open-alerts-and-pages-again.md)
+- [E200: a standby that is cut off expires samples by a retention that has been raised, and never copies them again](e200-a-standby-expires-by-the-old-retention.md)
+- [E201: a standby that has been recovered cannot end its recovery, and stops copying at the next deletion](e201-a-recovered-standby-cannot-end-its-recovery.md)
+- [E202: a copy takes the standby's own `confirm_seconds`, and pages for late samples after a takeover](e202-a-copy-takes-the-standbys-confirm-seconds.md)
+- [E203: a standby passes its `--memory` while it copies history](e203-the-first-copy-passes-the-standbys-memory.md)
+- [E204: a tenant that is deleted after a takeover runs again in the old cluster, pages, and is back for good](e204-a-tenant-deleted-after-a-takeover-comes-back.md)
+- [E205: a true breach of an error ratio during a takeover never pages, though no sample is missing](e205-an-error-ratio-in-a-takeover-never-pages.md)
+- [E206: after the first cluster is recovered with an old retention, the standby drops the only copy of the history](e206-a-standby-drops-the-only-copy-after-a-recovery.md)
+- [E207: a paused node of the old cluster acknowledges writes after the gap has ended, and they are lost](e207-a-paused-old-node-acknowledges-after-the-gap.md)
+- [E208: a tenant that the first cluster has forgotten is wiped at the standby by its sender's next write](e208-a-forgotten-tenant-is-wiped-at-the-standby.md)
+- [E253: a standby without room for a burst takes the first cluster's node far past `--memory`](e253-a-full-standby-overfills-the-first-cluster.md)
+- [E254: a standby's first copy takes the first cluster's node far past `--memory`](e254-a-standbys-first-copy-overfills-the-first-cluster.md)
+- [E255: at a standby, one tenant's burst stops the copying of other tenants](e255-a-burst-stops-other-tenants-copies.md)
+- [E505: senders that stay with the old cluster leave unmarked gaps](e505-senders-that-stay-with-the-old-cluster-leave.md)
 - [E506: a takeover drops edits that were not yet copied **(open)**](e506-a-takeover-drops-edits-that-were-not-yet.md)
-- [E522: a standby keeps the first cluster's administrator's token **(open)**](e522-a-standby-keeps-the-first-clusters-administrators-token.md)
-- [E524: a node that misses a promotion acknowledges samples that are lost **(open)**](e524-a-node-that-misses-a-promotion-acknowledges-samples.md)
+- [E522: a standby keeps the first cluster's administrator's token](e522-a-standby-keeps-the-first-clusters-administrators-token.md)
+- [E524: a node that misses a promotion acknowledges samples that are lost](e524-a-node-that-misses-a-promotion-acknowledges-samples.md)
+- [E650: an alert that the old cluster resolves stays resolved, though it fires in the new one](e650-an-alert-that-the-old-cluster-resolves-stays-resolved.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -89,7 +90,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L55: after `recover`, answers called themselves complete without the lost points](l55-a-recovery-leaves-short-answers.md)
 - [L56: rules page for points that a recovery has lost](l56-rules-page-for-lost-points.md)
 - [L59: a node that began alone discarded its own writes if its clock was set back](l59-a-clock-set-back-discards-writes.md)
-- [L60: with one replica, a machine that is rolled back whole serves while the others are down **(open)**](l60-an-only-replica-on-a-machine-rolled-back.md)
+- [L60: with one replica, a machine that is rolled back whole serves while the others are down](l60-an-only-replica-on-a-machine-rolled-back.md)
 - [L61: later deletions pushed one out of the catalog, and a recovery brought its series back](l61-later-deletions-push-one-out.md)
 - [L62: a recovery brought back deleted data, though the cluster had a bucket that could have remembered](l62-the-bucket-forgets-deletions.md)
 - [L63: with one replica, a copied folder or a volume that was rolled back was served as complete](l63-an-only-replica-ignores-the-signs.md)
@@ -260,7 +261,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E517: a host that dies just before a general cut is awaited for two hours **(open)**](e517-a-host-that-dies-just-before-a-general.md)
 - [E518: a short record can still page **(open)**](e518-a-short-record-can-still-page.md)
 - [E519: hosts that share an instance pass for one **(open)**](e519-hosts-that-share-an-instance-pass-for-one.md)
-- [E535: a killed zone withholds the pages of dead hosts **(open)**](e535-a-killed-zone-withholds-the-pages-of-dead.md)
+- [E535: a killed zone withholds the pages of dead hosts](e535-a-killed-zone-withholds-the-pages-of-dead.md)
 - [E540: an alert stays pending across a gap, and fires though the late samples broke its `for` **(open)**](e540-a-pending-alert-outlasts-a-late-dip.md)
 - [E541: a host that dies as its node pauses is not paged **(open)**](e541-a-host-that-dies-as-its-node-pauses.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
@@ -318,6 +319,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1080: a node's pause of five seconds held some tenants for a whole retry horizon](f1080-a-short-pause-holds-a-tenant-for-a-horizon.md)
 - [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
 - [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
+- [G105: short outages that keep coming hold a tenant's alerts without end **(open)**](g105-repeated-short-outages-hold-alerts-without-end.md)
+- [G148: the gap of a restore pages through averages, quantiles and differences with an offset **(open)**](g148-a-restores-gap-pages-through-averages-and-offsets.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -366,7 +369,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T630: one dead or stuck half holds pages that the other half has all the points for **(open)**](t630-one-dead-half-holds-the-pairs-pages.md)
 - [T651: deleting a metric ends the wait for a site that is cut off, and all its hosts page](t651-a-deletion-ends-the-wait-for-a-site.md)
 - [T653: a silent site is not awaited if its requests begin and end with the same target](t653-a-site-behind-a-gateways-own-series.md)
-- [T700: a site that sends only a shared delta is not awaited **(open)**](t700-a-site-of-shared-deltas-is-not-awaited.md)
+- [T700: a site that sends only a shared delta is not awaited](t700-a-site-of-shared-deltas-is-not-awaited.md)
 - [T720: a gRPC sender pages if only the load balancer's way to its node goes dark **(open)**](t720-a-channel-whose-way-to-a-healthy-node-is-dark.md)
 - [T721: a gateway that falls behind pages until three tenants show its queue **(open)**](t721-a-queue-of-few-tenants-pages.md)
 - [T722: hosts under one name that differ only in port and job pass for one host **(open)**](t722-hosts-that-differ-only-in-port-and-job.md)
@@ -436,20 +439,20 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E281: a late breach never pages if only its beginning is known when it arrives in a later silence **(open)**](e281-a-late-page-is-lost-in-a-later-silence.md)
 - [E283: a group's offset shifts the silences of all its alerts, which loses pages and makes false ones **(open)**](e283-a-groups-offset-shifts-its-silences.md)
 - [E284: an alert that was inhibited throughout pages, if its start came late **(open)**](e284-an-inhibited-alert-outlives-its-inhibitor.md)
-- [E340: a receiver that takes over 15 s is never paged, or is paged without end **(open)**](e340-a-slow-receiver-is-never-paged-or-paged-without-end.md)
-- [E341: templates override each other by their files' names, so a page goes to the wrong people **(open)**](e341-templates-override-by-their-names-not-their-order.md)
-- [E342: `apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged **(open)**](e342-apply-leaves-out-templates-that-the-pager-names.md)
-- [E343: a shortened page loses the annotation that was its address **(open)**](e343-a-shortened-page-loses-its-address.md)
+- [E340: a receiver that takes over 15 s is never paged, or is paged without end](e340-a-slow-receiver-is-never-paged-or-paged-without-end.md)
+- [E341: templates override each other by their files' names, so a page goes to the wrong people](e341-templates-override-by-their-names-not-their-order.md)
+- [E342: `apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged](e342-apply-leaves-out-templates-that-the-pager-names.md)
+- [E343: a shortened page loses the annotation that was its address](e343-a-shortened-page-loses-its-address.md)
 - [E344: a dead man's switch is fed for six hours after Tidemark has died **(open)**](e344-a-heartbeat-alert-outlives-tidemark-by-six-hours.md)
 - [E345: a second post of an alert cuts it short, so it resolves and pages again **(open)**](e345-a-second-post-cuts-an-alert-short.md)
 - [E348: renaming a rule file resolves its firing alerts, and then pages for them again **(open)**](e348-renaming-a-rule-file-resolves-its-alerts-and-pages-again.md)
 - [E384: a later tenant of a name is paged with the deleted tenant's alert, and sees its labels **(open)**](e384-a-later-tenant-is-paged-for-the-deleted-one.md)
-- [E400: a mail server that takes over 15 s is never paged, or gets the page again and again **(open)**](e400-a-slow-receiver-is-never-paged.md)
-- [E401: one lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour **(open)**](e401-a-dead-http2-connection-stops-all-pages.md)
-- [E402: one tenant's incident swallows another's page at Opsgenie or PagerDuty, and then closes it **(open)**](e402-one-tenant-closes-anothers-incident.md)
-- [E403: one lost connection stops a standby for a quarter of an hour, though the first cluster answers **(open)**](e403-a-dead-http2-connection-stops-a-standby.md)
-- [E404: one unanswered request to STS cuts a node off from its bucket **(open)**](e404-one-lost-answer-for-credentials-ends-the-bucket.md)
-- [E407: one lost connection of a probe holds the watermark for four minutes, while every write succeeds **(open)**](e407-a-dead-http2-probe-holds-all-tenants.md)
+- [E400: a mail server that takes over 15 s is never paged, or gets the page again and again](e400-a-slow-receiver-is-never-paged.md)
+- [E401: one lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour](e401-a-dead-http2-connection-stops-all-pages.md)
+- [E402: one tenant's incident swallows another's page at Opsgenie or PagerDuty, and then closes it](e402-one-tenant-closes-anothers-incident.md)
+- [E403: one lost connection stops a standby for a quarter of an hour, though the first cluster answers](e403-a-dead-http2-connection-stops-a-standby.md)
+- [E404: one unanswered request to STS cuts a node off from its bucket](e404-one-lost-answer-for-credentials-ends-the-bucket.md)
+- [E407: one lost connection of a probe holds the watermark for four minutes, while every write succeeds](e407-a-dead-http2-probe-holds-all-tenants.md)
 - [E513: pages are given up after an hour without their receiver **(open)**](e513-pages-are-given-up-after-an-hour-without.md)
 - [E529: four rare ways to lose a page **(open)**](e529-four-rare-ways-to-lose-a-page.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
@@ -730,17 +733,17 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E311: a Datadog metric with more series than `max_query_series` cannot be exported **(open)**](e311-a-large-datadog-tenant-cannot-be-exported.md)
 - [E312: the restore steps of 0.4.0 now exit with 3, and misname Datadog's series **(open)**](e312-the-last-releases-restore-steps-misname-series.md)
 - [E313: an import that is run again passes over samples that were deleted meanwhile, and exits with 0 **(open)**](e313-an-import-resumes-over-deleted-samples.md)
-- [E316: a deletion just before finalizing is undone by the restore that the changelog asks for **(open)**](e316-a-deletion-just-before-finalizing-comes-back.md)
-- [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss **(open)**](e318-a-full-stop-keeps-a-future-acceptance.md)
+- [E316: a deletion just before finalizing is undone by the restore that the changelog asks for](e316-a-deletion-just-before-finalizing-comes-back.md)
+- [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss](e318-a-full-stop-keeps-a-future-acceptance.md)
 - [E319: a restore that takes a few minutes pages falsely on recorded series **(open)**](e319-a-slow-restore-pages-on-recorded-series.md)
 - [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0 **(open)**](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
 - [E346: `rules test` fails tests that pass in promtool **(open)**](e346-rules-test-disagrees-with-promtool.md)
-- [E347: `apply` skips the check of external labels if the same folder sets them **(open)**](e347-apply-skips-the-check-of-external-labels.md)
-- [E374: `tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it **(open)**](e374-apply-does-not-set-a-value-that-equals-the-present-one.md)
-- [E376: `tidemark apply` says "Nothing to change." from a node's stale settings, and exits with 0 **(open)**](e376-apply-at-a-stale-node-changes-nothing.md)
-- [E377: `apply` never settles for a budget with `values: {}` **(open)**](e377-apply-never-settles.md)
+- [E347: `apply` skips the check of external labels if the same folder sets them](e347-apply-skips-the-check-of-external-labels.md)
+- [E374: `tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it](e374-apply-does-not-set-a-value-that-equals-the-present-one.md)
+- [E376: `tidemark apply` says "Nothing to change." from a node's stale settings, and exits with 0](e376-apply-at-a-stale-node-changes-nothing.md)
+- [E377: `apply` never settles for a budget with `values: {}`](e377-apply-never-settles.md)
 - [E379: "Get started" cannot be followed with a token that expires **(open)**](e379-get-started-fails-with-an-expiring-token.md)
-- [E383: `apply` changes the tenant before it finds a file's fault, and misreads some files **(open)**](e383-apply-finds-a-files-fault-midway.md)
+- [E383: `apply` changes the tenant before it finds a file's fault, and misreads some files](e383-apply-finds-a-files-fault-midway.md)
 - [E431: one block that is cut short fails other tenants' reads and late writes **(open)**](e431-a-short-object-fails-other-tenants-reads.md)
 - [E432: a block whose object in S3 is empty can never be given up **(open)**](e432-an-emptied-object-cannot-be-given-up.md)
 - [E434: giving up a lost block pages at once for the samples that are about to be restored **(open)**](e434-giving-up-a-block-pages-for-its-samples.md)
@@ -748,6 +751,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E531: senders that come before a restore keep the wrong labels **(open)**](e531-senders-that-come-before-a-restore-keep-the.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
+- [G102: a retention rule that has been removed deletes samples that are written afterwards **(open)**](g102-a-removed-retention-rule-deletes-later-writes.md)
+- [G120: a series that is deleted with no range stays in a follower's listings **(open)**](g120-a-deleted-series-stays-listed-at-a-follower.md)
+- [G121: a long read of one series fetches from the bucket without end **(open)**](g121-a-long-read-fetches-from-the-bucket-without-end.md)
+- [G122: one query fills the disks with its cache, and stops all tenants' writes **(open)**](g122-a-query-fills-the-disks-and-stops-all-writes.md)
+- [G142: after an export and an import, a Datadog tag with several values no longer matches **(open)**](g142-an-import-forgets-tags-with-several-values.md)
+- [G146: filling a gap with `replay --record` leaves up to an interval of deltas out, for good **(open)**](g146-a-replay-leaves-deltas-out-at-a-seam.md)
+- [G147: an import merges the series of Thanos's blocks that differ only in a label which it leaves out **(open)**](g147-an-import-merges-thanos-blocks-whose-labels-it-drops.md)
+- [G149: once retention is raised, `replay --record` records from expired samples, and exits with 0 **(open)**](g149-a-replay-records-from-expired-samples-once-retention-is-raised.md)
+- [G150: after a restore or an import, a record of deltas counts some twice, or leaves some out **(open)**](g150-a-moved-record-of-deltas-counts-twice.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -914,39 +926,39 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [C57: `verify` took a rightful wait in a long run of restarts for a broken promise](c57-late-pages-in-a-long-upgrade.md)
 - [C670: a replica that had been away could be paced for good](c670-paced-for-good.md)
 - [C671: on a full node, most of a held tenant's groups never had an early pass](c671-early-passes-that-starved.md)
-- [E100: a resharding rejects the running series of a sender whose clock is fast **(open)**](e100-a-resharding-refuses-a-fast-senders-series.md)
-- [E101: the automatic resharding of a tenant on full nodes shuts out its running series **(open)**](e101-an-automatic-resharding-shuts-out-running-series.md)
-- [E102: a neighbour's burst makes the cluster reshard a steady tenant, and shut out its running series **(open)**](e102-a-neighbours-burst-reshards-and-shuts-out-a-steady-tenant.md)
-- [E160: a Datadog service check and a gauge of one name share a series, with 2xx and no warning **(open)**](e160-a-service-check-and-a-metric-share-a-series.md)
-- [E161: two senders with the same times and values are refused if they share a request, and samples are lost **(open)**](e161-a-mirror-in-one-request-is-refused.md)
-- [E162: one restart behind two gateways loses half of a counter's samples for good, if its first point starts at its own time **(open)**](e162-a-reset-point-locks-a-counter-for-good.md)
-- [E163: a counter that restarts during an outage loses samples to `conflicting_senders` when its backlog comes out of order **(open)**](e163-a-backlog-out-of-order-is-a-second-writer.md)
-- [E164: a series budget that is not full rejects series that were told to try again **(open)**](e164-a-budget-counts-a-retried-series-twice.md)
-- [E165: once a tenant's table of host tags is full, a new Datadog host's flushes get 503 for good **(open)**](e165-a-full-table-of-host-tags-refuses-flushes-for-good.md)
-- [E166: a node that wakes from a pause gives a Datadog host its former tags again **(open)**](e166-a-paused-node-brings-back-a-hosts-old-tags.md)
-- [E167: while the bucket is down, some Datadog hosts cannot write their current samples **(open)**](e167-datadog-flushes-need-the-bucket.md)
+- [E100: a resharding rejects the running series of a sender whose clock is fast](e100-a-resharding-refuses-a-fast-senders-series.md)
+- [E101: the automatic resharding of a tenant on full nodes shuts out its running series](e101-an-automatic-resharding-shuts-out-running-series.md)
+- [E102: a neighbour's burst makes the cluster reshard a steady tenant, and shut out its running series](e102-a-neighbours-burst-reshards-and-shuts-out-a-steady-tenant.md)
+- [E160: a Datadog service check and a gauge of one name share a series, with 2xx and no warning](e160-a-service-check-and-a-metric-share-a-series.md)
+- [E161: two senders with the same times and values are refused if they share a request, and samples are lost](e161-a-mirror-in-one-request-is-refused.md)
+- [E162: one restart behind two gateways loses half of a counter's samples for good, if its first point starts at its own time](e162-a-reset-point-locks-a-counter-for-good.md)
+- [E163: a counter that restarts during an outage loses samples to `conflicting_senders` when its backlog comes out of order](e163-a-backlog-out-of-order-is-a-second-writer.md)
+- [E164: a series budget that is not full rejects series that were told to try again](e164-a-budget-counts-a-retried-series-twice.md)
+- [E165: once a tenant's table of host tags is full, a new Datadog host's flushes get 503 for good](e165-a-full-table-of-host-tags-refuses-flushes-for-good.md)
+- [E166: a node that wakes from a pause gives a Datadog host its former tags again](e166-a-paused-node-brings-back-a-hosts-old-tags.md)
+- [E167: while the bucket is down, some Datadog hosts cannot write their current samples](e167-datadog-flushes-need-the-bucket.md)
 - [E168: while the bucket is down, alerts that name a Datadog host tag stop **(open)**](e168-alerts-by-host-tags-stop-without-the-bucket.md)
-- [E169: half an emoji in one attribute loses every sample of a JavaScript process, until it restarts **(open)**](e169-half-an-emoji-loses-a-whole-export.md)
-- [E170: the 512 keys of host tags count for all time, so a host with two tags can lose both **(open)**](e170-keys-of-host-tags-are-used-up-for-good.md)
+- [E169: half an emoji in one attribute loses every sample of a JavaScript process, until it restarts](e169-half-an-emoji-loses-a-whole-export.md)
+- [E170: the 512 keys of host tags count for all time, so a host with two tags can lose both](e170-keys-of-host-tags-are-used-up-for-good.md)
 - [E171: a Datadog Agent's change of tags ends a live series of another sender **(open)**](e171-an-agents-new-tag-ends-another-senders-series.md)
-- [E172: a rule that keeps `env=prod` drops a new production host's backlog, with 202 **(open)**](e172-a-keep-rule-drops-a-new-hosts-backlog.md)
+- [E172: a rule that keeps `env=prod` drops a new production host's backlog, with 202](e172-a-keep-rule-drops-a-new-hosts-backlog.md)
 - [E256: refused writes still make tenants, until no tenant can make a series, even after a restart **(open)**](e256-refused-writes-make-tenants-without-bound.md)
 - [E257: groups that record one metric load ever more slowly, even with the labels that should cure that **(open)**](e257-labelled-groups-of-one-metric-still-load-slowly.md)
-- [E314: a restore forgets `token revoke-person`, so a revoked sign-in is an administrator's again **(open)**](e314-a-restore-forgets-revoked-people.md)
-- [E315: a drop rule on `_default` may name a host tag, and then drops the hosts that it should keep **(open)**](e315-a-default-drop-rule-drops-tagged-hosts.md)
-- [E370: a revoked person deletes series, and makes a token that lasts, at a node that was paused **(open)**](e370-a-revoked-person-makes-a-lasting-token.md)
-- [E371: a suspended token deletes series, and changes rules and settings, at a node that was paused **(open)**](e371-a-suspended-token-deletes-series.md)
-- [E375: a sender's metric name reaches the reader's terminal with its control characters **(open)**](e375-a-senders-metric-name-reaches-the-terminal.md)
-- [E378: an `admin` token that expires makes tokens that never do **(open)**](e378-an-expiring-admin-token-makes-a-lasting-one.md)
-- [E380: after a resharding, the counts of a tenant's series are up to twice too high **(open)**](e380-a-resharding-inflates-the-counts-of-series.md)
-- [E381: `revoke-person` ends the sign-ins, but leaves the tokens working, if the subject's case differs **(open)**](e381-revoke-person-leaves-tokens-if-the-case-differs.md)
-- [E382: a team can lift the limits and blocks that the administrator has set with `tidemark apply` **(open)**](e382-a-team-lifts-what-the-administrator-applied.md)
-- [E385: a sign-in outlasts `revoke-person` if the provider's clock is ahead **(open)**](e385-a-sign-in-from-a-fast-provider-outlasts-its-revocation.md)
-- [E386: a `write` token can turn off `rate` of any of its tenant's metrics, for years **(open)**](e386-a-write-token-turns-off-rates-for-good.md)
-- [E405: another client's access token signs in, if it has the standard's form **(open)**](e405-another-clients-access-token-signs-in.md)
-- [E406: `revoke-person` by email says that all is revoked, and revokes nothing **(open)**](e406-revoking-a-person-by-email-does-nothing.md)
+- [E314: a restore forgets `token revoke-person`, so a revoked sign-in is an administrator's again](e314-a-restore-forgets-revoked-people.md)
+- [E315: a drop rule on `_default` may name a host tag, and then drops the hosts that it should keep](e315-a-default-drop-rule-drops-tagged-hosts.md)
+- [E370: a revoked person deletes series, and makes a token that lasts, at a node that was paused](e370-a-revoked-person-makes-a-lasting-token.md)
+- [E371: a suspended token deletes series, and changes rules and settings, at a node that was paused](e371-a-suspended-token-deletes-series.md)
+- [E375: a sender's metric name reaches the reader's terminal with its control characters](e375-a-senders-metric-name-reaches-the-terminal.md)
+- [E378: an `admin` token that expires makes tokens that never do](e378-an-expiring-admin-token-makes-a-lasting-one.md)
+- [E380: after a resharding, the counts of a tenant's series are up to twice too high](e380-a-resharding-inflates-the-counts-of-series.md)
+- [E381: `revoke-person` ends the sign-ins, but leaves the tokens working, if the subject's case differs](e381-revoke-person-leaves-tokens-if-the-case-differs.md)
+- [E382: a team can lift the limits and blocks that the administrator has set with `tidemark apply`](e382-a-team-lifts-what-the-administrator-applied.md)
+- [E385: a sign-in outlasts `revoke-person` if the provider's clock is ahead](e385-a-sign-in-from-a-fast-provider-outlasts-its-revocation.md)
+- [E386: a `write` token can turn off `rate` of any of its tenant's metrics, for years](e386-a-write-token-turns-off-rates-for-good.md)
+- [E405: another client's access token signs in, if it has the standard's form](e405-another-clients-access-token-signs-in.md)
+- [E406: `revoke-person` by email says that all is revoked, and revokes nothing](e406-revoking-a-person-by-email-does-nothing.md)
 - [E408: a tenant over its rate stalls its neighbours on a shared gRPC connection **(open)**](e408-a-refused-tenant-stalls-a-shared-grpc-channel.md)
-- [E507: one honest sender is taken for two **(open)**](e507-one-honest-sender-is-taken-for-two.md)
+- [E507: one honest sender is taken for two](e507-one-honest-sender-is-taken-for-two.md)
 - [E508: two senders still mix in one series **(open)**](e508-two-senders-still-mix-in-one-series.md)
 - [E514: dashboards miss 200 ms while a zone is dark **(open)**](e514-dashboards-miss-200-ms-while-a-zone-is.md)
 - [E515: pages are minutes late with irregular senders **(open)**](e515-pages-are-minutes-late-with-irregular-senders.md)
@@ -955,7 +967,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E523: imported tokens outlast the token that imported them **(open)**](e523-imported-tokens-outlast-the-token-that-imported-them.md)
 - [E525: a date that is wrong from the founding expires samples **(open)**](e525-a-date-that-is-wrong-from-the-founding.md)
 - [E526: a second cluster can be founded without a bucket **(open)**](e526-a-second-cluster-can-be-founded-without-a.md)
-- [E527: a recovery takes the wrong side of a fork with equal terms **(open)**](e527-a-recovery-takes-the-wrong-side-of-a.md)
+- [E527: a recovery takes the wrong side of a fork with equal terms](e527-a-recovery-takes-the-wrong-side-of-a.md)
 - [E528: a new node must get the whole catalog in one call **(open)**](e528-a-new-node-must-get-the-whole-catalog.md)
 - [E530: a refused value may stand after a block is given up **(open)**](e530-a-refused-value-may-stand-after-a-block.md)
 - [E533: a flood of connections holds all tenants' alerts **(open)**](e533-a-flood-of-connections-holds-all-tenants-alerts.md)
@@ -969,6 +981,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1120: a team could get past the administrator's limits **(open)**](f1120-a-team-passed-its-ceilings.md)
 - [F1121: a replay missed an alert that keep_firing_for was holding](f1121-a-replay-missed-a-kept-alert.md)
 - [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
+- [G100: a node that returns rejects new series of a tenant that has room, and lets a full one double](g100-a-returning-node-rejects-series-of-an-empty-tenant.md)
+- [G101: a node that wakes from a pause names series, and drops exemplars, by settings that have been changed **(open)**](g101-a-woken-node-writes-by-old-settings.md)
+- [G103: a request that is retried across a change of naming is stored twice **(open)**](g103-a-retry-across-a-change-of-naming-counts-twice.md)
+- [G104: a change of naming has running series rejected by a limit that they fit in **(open)**](g104-a-change-of-naming-rejects-running-series.md)
+- [G141: an import shuts out the tenant's live writes](g141-an-import-shuts-out-live-writes.md)
+- [G143: two delta histograms that differ count once, wherever one of their numbers is equal](g143-delta-histograms-that-differ-count-once.md)
+- [G144: two processes with the same resource mix in one series for good, with 200 and no warning](g144-two-processes-with-one-resource-mix-unnoticed.md)
+- [G145: after an outage, a backlog's ended pods fill a series budget, and both the backlog and the running pods are rejected](g145-a-backlog-of-ended-pods-fills-a-budget.md)
+- [G225: an expired token still changed settings if its chunked body was not ended](g225-an-unended-body-escapes-the-second-check.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
@@ -1064,45 +1085,47 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A62: limits are exceeded at a change of quota owner, by rules and by resharding **(open)**](a62-limits-are-exceeded-at-a-change-of.md)
 - [A69: 13 second values in an upgrade were not traced](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
-- [A74: an expired token or a small node's 413 makes senders drop points **(open)**](a74-an-expired-token-or-a-small-nodes.md)
+- [A74: an expired token or a small node's 413 makes senders drop points](a74-an-expired-token-or-a-small-nodes.md)
 - [E130: a healthy pair's `rate` is above both servers' as a series begins or ends **(open)**](e130-a-healthy-pair-mixes-halves-as-a-series-begins-or-ends.md)
 - [E131: after a target's outage, a pair's `increase` reads a sample from before its range **(open)**](e131-a-pairs-rate-reaches-before-its-range-after-an-outage.md)
 - [E132: a healthy pair counts a series that comes and goes higher than either server **(open)**](e132-a-healthy-pair-counts-more-than-either-server.md)
-- [E133: a graph adds up series that `label_replace` made alike, where PromQL and the same query without the cache fail **(open)**](e133-a-large-panel-answers-where-promql-fails.md)
+- [E133: a graph adds up series that `label_replace` made alike, where PromQL and the same query without the cache fail](e133-a-large-panel-answers-where-promql-fails.md)
 - [E134: after a resharding, a healthy pair counts a changed label twice, and its graph is not its instant query **(open)**](e134-a-resharded-pair-counts-a-changed-label-twice.md)
 - [E135: in a tenant of many partitions, a pair's answer changes with the nodes that happen to serve it **(open)**](e135-a-pairs-answer-depends-on-the-nodes-that-are-asked.md)
-- [E136: after a lost block is given up, a refreshed panel lacks its samples and says that it is complete **(open)**](e136-a-refresh-calls-an-answer-complete-after-a-lost-block.md)
+- [E136: after a lost block is given up, a refreshed panel lacks its samples and says that it is complete](e136-a-refresh-calls-an-answer-complete-after-a-lost-block.md)
 - [E137: a pair shows a series for five minutes after both servers have ended it, and pages **(open)**](e137-a-pair-shows-an-ended-series-for-five-minutes.md)
 - [E138: a slow pair's graph has another value than its instant query **(open)**](e138-a-slow-pairs-graph-is-not-its-instant-query.md)
 - [E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long **(open)**](e139-reloads-a-minute-apart-double-a-pairs-sums.md)
 - [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples **(open)**](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
-- [E372: usage is too low, and says that it is complete, while a node is away **(open)**](e372-usage-is-short-and-complete-while-a-node-is-away.md)
+- [E372: usage is too low, and says that it is complete, while a node is away](e372-usage-is-short-and-complete-while-a-node-is-away.md)
 - [E373: a recording rule that is saved during a rejection hides it **(open)**](e373-a-newer-recording-rule-hides-a-rejection.md)
-- [E430: after a lost block is given up, hosts have their former tags in answers that are complete **(open)**](e430-a-lost-change-of-host-tags-is-unmarked.md)
-- [E433: a remote read that a retention rule has cut short has no warning **(open)**](e433-remote-read-hides-a-retention-rules-cut.md)
+- [E430: after a lost block is given up, hosts have their former tags in answers that are complete](e430-a-lost-change-of-host-tags-is-unmarked.md)
+- [E433: a remote read that a retention rule has cut short has no warning](e433-remote-read-hides-a-retention-rules-cut.md)
 - [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries **(open)**](e435-a-long-query-takes-a-busy-link-for-an-outage.md)
-- [E437: a restore turns the marked answers over a lost block into short ones that are complete **(open)**](e437-a-restore-drops-the-mark-of-a-lost-block.md)
+- [E437: a restore turns the marked answers over a lost block into short ones that are complete](e437-a-restore-drops-the-mark-of-a-lost-block.md)
 - [E438: one paused node briefly marks reads that name a tenant without samples **(open)**](e438-one-failed-node-marks-reads-that-name-a-new-tenant.md)
-- [E503: a cluster that is restored from a backup calls its answers complete for the time since **(open)**](e503-a-restored-cluster-is-short-and-complete.md)
+- [E503: a cluster that is restored from a backup calls its answers complete for the time since](e503-a-restored-cluster-is-short-and-complete.md)
 - [E520: a pair's answer can mix its replicas **(open)**](e520-a-pairs-answer-can-mix-its-replicas.md)
 - [E532: groups that read ahead into each other record other values **(open)**](e532-groups-that-read-ahead-into-each-other-record.md)
-- [E600: a single figure on a long dashboard is old **(open)**](e600-a-single-figure-on-a-long-dashboard-is.md)
-- [E601: a long dashboard stays green while it is stale **(open)**](e601-a-long-dashboard-stays-green-while-it-is.md)
-- [E602: a dashboard's mark goes before its old value **(open)**](e602-a-dashboards-mark-goes-before-its-old-value.md)
-- [E603: an edit during a save is lost **(open)**](e603-an-edit-during-a-save-is-lost.md)
-- [E604: a number that the form cannot read is deleted or misread **(open)**](e604-a-number-that-the-form-cannot-read-is.md)
+- [E600: a single figure on a long dashboard is old](e600-a-single-figure-on-a-long-dashboard-is.md)
+- [E601: a long dashboard stays green while it is stale](e601-a-long-dashboard-stays-green-while-it-is.md)
+- [E602: a dashboard's mark goes before its old value](e602-a-dashboards-mark-goes-before-its-old-value.md)
+- [E603: an edit during a save is lost](e603-an-edit-during-a-save-is-lost.md)
+- [E604: a number that the form cannot read is deleted or misread](e604-a-number-that-the-form-cannot-read-is.md)
 - [E605: a host that is retired in the UI pages all the same **(open)**](e605-a-host-that-is-retired-in-the-ui.md)
 - [E606: the alerts page hides Tidemark's own notices **(open)**](e606-the-alerts-page-hides-tidemarks-own-notices.md)
-- [E607: a budget's preview ignores its exceptions **(open)**](e607-a-budgets-preview-ignores-its-exceptions.md)
-- [E608: a budget with a matcher for its label limits nothing **(open)**](e608-a-budget-with-a-matcher-for-its-label.md)
-- [E609: a budget stops being enforced without a question **(open)**](e609-a-budget-stops-being-enforced-without-a-question.md)
+- [E607: a budget's preview ignores its exceptions](e607-a-budgets-preview-ignores-its-exceptions.md)
+- [E608: a budget with a matcher for its label limits nothing](e608-a-budget-with-a-matcher-for-its-label.md)
+- [E609: a budget stops being enforced without a question](e609-a-budget-stops-being-enforced-without-a-question.md)
 - [E610: typed text is lost without a question **(open)**](e610-typed-text-is-lost-without-a-question.md)
 - [E611: a receiver that cannot be reached looks healthy **(open)**](e611-a-receiver-that-cannot-be-reached-looks-healthy.md)
-- [E612: a dashboard with a fixed end keeps its error **(open)**](e612-a-dashboard-with-a-fixed-end-keeps-its.md)
+- [E612: a dashboard with a fixed end keeps its error](e612-a-dashboard-with-a-fixed-end-keeps-its.md)
 - [E613: an import of a dashboard leaves things out unsaid **(open)**](e613-an-import-of-a-dashboard-leaves-things-out.md)
 - [E614: a runbook's link is cut short **(open)**](e614-a-runbooks-link-is-cut-short.md)
 - [E615: six smaller faults of the UI **(open)**](e615-smaller-faults-of-the-ui.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
+- [G140: once a pair's series is continued at a longer interval, ranges stop at the handover, and alerts on them never page **(open)**](g140-a-rule-moved-from-a-pair-hides-its-new-samples.md)
+- [G227: `diff` reported a difference right after an `apply` by a token of another rank](g227-diff-differed-after-an-apply-of-another-rank.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
@@ -1243,7 +1266,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W1102: a full budget failed the queries with a pattern on its label](w1102-a-full-budget-failed-queries-with-a-pattern.md)
 - [W1103: the form for a receiver changed other routes](w1103-the-receivers-form-changed-other-routes.md)
 - [W2100: without `up`, a stamped series of one scrape can overlap its successor **(open)**](w2100-a-stamped-series-of-one-scrape.md)
-- [W2102: without the catalog, a late part of an unannounced flush doubles a sum **(open)**](w2102-a-late-part-of-an-unannounced-flush.md)
+- [W2102: without the catalog, a late part of an unannounced flush doubles a sum](w2102-a-late-part-of-an-unannounced-flush.md)
 - [W2150: a series that only a half's last scrape has seen is left out unmarked **(open)**](w2150-a-series-of-a-halfs-last-scrape.md)
 - [W2500: a panel over an HA pair is 17 times as slow once its tenant is resharded **(open)**](w2500-a-panel-of-a-resharded-pair-is-slow.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)

@@ -16,6 +16,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [The test of a half that is partly late](a-partly-late-half.md)
 - [The benchmark's check of a quantile that ties](a-quantile-that-ties.md)
+- [A renaming that cannot be noted](a-renaming-that-cannot-be-noted.md)
 - [A replay over stale markers](a-replay-over-stale-markers.md)
 - [A seed and its replay, side by side](a-replay-side-by-side.md)
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
@@ -25,6 +26,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
 - [A slow node, and one that is only busy](a-slow-node-and-a-busy-one.md)
 - [A summary in place of an equal share of alert state](a-summary-in-place-of-an-equal-share.md)
+- [A takeover's marks, waits and deletions](a-takeovers-marks-waits-and-deletions.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
 - [A write of unknown outcome beside a repair](a-write-of-unknown-outcome-beside-a-repair.md)
 - [A zone whose only node is killed](a-zone-of-one-killed-node.md)
@@ -47,9 +49,11 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Listed containers, and dark ways to a node](listed-containers-and-dark-ways.md)
 - [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
 - [Mutes by the time of a punctual alert's data](mutes-by-the-time-of-the-data.md)
+- [The tests of named sources, and of a killed zone](named-sources-and-exited-zones.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
 - [Nine fault runs take the lane](nine-runs-take-the-lane.md)
 - [A notice while the load balancer is down](notices-while-the-balancer-is-down.md)
+- [Tests that asserted L60, V300, A74 and E527](old-disks-and-small-nodes.md)
 - [Old points while the bucket fails](old-points-while-the-bucket-fails.md)
 - [The tests of the loops that one controller replaced](one-admission-controller.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
@@ -62,11 +66,13 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [What a restore does to records after a recovery](records-after-a-recovery.md)
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
+- [Tests of restores that have no gap](restores-that-have-no-gap.md)
 - [The tests of a rule's result that is over a limit](results-over-a-limit.md)
 - [Two tests that counted the tenants of one round of notices](rounds-of-notices.md)
 - [Rules that are now refused, declared or anchored](rules-that-are-now-refused-or-anchored.md)
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
+- [Second writers are stored apart](second-writers-are-stored-apart.md)
 - [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
 - [Two marked tests of Datadog's host tags](stamps-that-merge-nothing.md)
@@ -84,6 +90,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The thresholds of resharding](the-thresholds-of-resharding.md)
 - [The tests of a leap's trial, and of the grace for short stops](the-trial-of-a-leap.md)
 - [The scope `usage`, and folded rules](the-usage-scope-and-folded-rules.md)
+- [Tests of the writers of cluster version 10](the-writers-of-version-10.md)
 - [The tests that went with the writers of version 8](the-writers-of-version-8.md)
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
 - [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
