@@ -59,11 +59,13 @@ func (n *node) activeSeries(p model.Partition, id string) (int, bool) {
 
 // chargeOwed tells the budget what the node's series will yet take, and those that are moving here.
 func (n *node) chargeOwed() {
-	isOver := func(a statuspoll.Arrival) bool {
-		t, ok := n.catalog.Tenant(a.Tenant)
-		return !ok || slices.ContainsFunc(t.Layout.Spans, func(s tenant.Span) bool { return s.ShardSize >= a.ShardSize && s.Settled != 0 })
+	spansOf := func(id string) []tenant.Span {
+		if t, ok := n.catalog.Tenant(id); ok {
+			return t.Layout.Spans
+		}
+		return nil
 	}
-	n.budget.SetOwed(n.store.Owed() + n.awaited.Bytes(n.activeSeries, isOver, n.env.clock.Mono()))
+	n.budget.SetOwed(n.store.Owed() + n.awaited.Bytes(n.activeSeries, spansOf, n.env.clock.Mono()))
 }
 
 // seriesBySpan returns statuspoll.Replica's field of that name, for some tenants.

@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-A flood of plain connections holds all tenants' alerts about missing data. X6 names only TLS. A large automatic resharding gives minutes of 503s. One that meets the catalog's loss refuses the tenant's writes until the catalog is back. After a full stop, some whole answers are marked. No test shows it yet.
+A flood of plain connections holds all tenants' alerts about missing data. X6 names only TLS. A large resharding is [spread over time](../room-for-resharding.md), but has not been shown to avoid minutes of 503s. One that meets the catalog's loss refuses the tenant's writes until the catalog is back. After a full stop, some whole answers are marked. No test shows it yet.
 
 ## How it showed
 

@@ -12,3 +12,10 @@ Each asserted a fault as a limit, or needed that fault for its history.
 | `TestARecoveryTakesTheHeadOfAForkOnlyIfBothSidesHadTheSameTerms` | It required the loss for equal terms. `TestARecoveryTakesNoHeadThatMayBeOfAFork` has its four cases and a fifth, and requires the point in all. A log that is only behind must still get the head, if it has epochs |
 | `TestEpochsThatAreForgottenShowNoFork` | It is `TestEpochsThatAreForgottenProveNothing`, and requires the opposite for a forgotten epoch |
 | The head's oracle in `internal/shard` | Its logs all have epochs now, as every log has that this release has run. It demands that no head of a disk's own log is declined, which a log without epochs can no longer be promised |
+
+## The second reader's verdict
+
+As strict, with one thing no longer checked. The tests of the rolled-back replica and of the recovery are stricter, and V300's is as strict. The oracle's loss of logs without epochs is acceptable, since declining a head is the safe side.
+But the two old tests of 413 also stood for T1183 and T1425, in which a request that never fits held the tenant's alerts, and the new one asked nothing about that.
+
+It now also requires that the tenant's watermark names the shortage of memory as its cause. A wait of five minutes raises `TidemarkAlertsDelayed`, as for any cause. The alerts do wait, which is [A74's cost](../bugs/a74-an-expired-token-or-a-small-nodes.md#the-fix-that-ended-it).

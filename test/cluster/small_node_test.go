@@ -68,6 +68,11 @@ func TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory(t *testing.T) {
 				}
 			}
 			writeHosts(t, n, "default", "running", 10, time.Now())
+			// The tenant's alerts wait for the stuck sender, so it must be told why.
+			eventually(t, func(t *assert.CollectT) {
+				send()
+				require.Contains(t, call("GET", n.URL+"/api/v1/watermark", "").body, "memory")
+			})
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // A Forecast says what a resharding would move out of one partition.
@@ -36,8 +37,12 @@ type Wait struct {
 	Peak float64 `json:"peak"`
 }
 
-// longestAwaited bounds the time for which a node keeps room. By then a series that has not come is idle.
-const longestAwaited = 30 * time.Minute
+const (
+	// longestAwaited bounds the time for which a node keeps room. By then a series that has not come is idle.
+	longestAwaited = 30 * time.Minute
+	// A resharding that has no span after beginsWithin has failed to begin. Its next try must find the room free.
+	beginsWithin = 30 * time.Second
+)
 
 // Awaited keeps the Arrivals that a node has been told of. It is safe for concurrent use, and its zero value is ready.
 type Awaited struct {
@@ -50,6 +55,14 @@ type awaited struct {
 	// had is how many series the partition had when the node was told.
 	had    int
 	toldAt time.Duration
+}
+
+func (a awaited) isOver(spans []tenant.Span, now time.Duration) bool {
+	i := slices.IndexFunc(spans, func(s tenant.Span) bool { return s.ShardSize >= a.ShardSize })
+	if i < 0 {
+		return now-a.toldAt > beginsWithin
+	}
+	return spans[i].Settled != 0 || now-a.toldAt > longestAwaited
 }
 
 // ActiveSeries counts a tenant's series in this node's replica of a partition, and is false if there is none.
@@ -67,14 +80,15 @@ func (w *Awaited) Note(q Request, active ActiveSeries, now time.Duration) {
 	}
 }
 
-// Bytes returns the memory of the series that have yet to come. It forgets the reshardings that are over.
-func (w *Awaited) Bytes(active ActiveSeries, isOver func(Arrival) bool, now time.Duration) (bytes int64) {
+// Bytes returns the memory of the series that have yet to come. It forgets the reshardings that are over, going by
+// the tenants' spans.
+func (w *Awaited) Bytes(active ActiveSeries, spansOf func(id string) []tenant.Span, now time.Duration) (bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.all = slices.DeleteFunc(w.all, func(a awaited) bool {
 		has, ok := active(a.Partition, a.Tenant)
 		lacking := min(a.Series, a.had+a.Series-has)
-		if !ok || lacking <= 0 || now-a.toldAt > longestAwaited || isOver(a.Arrival) {
+		if !ok || lacking <= 0 || a.isOver(spansOf(a.Tenant), now) {
 			return true
 		}
 		bytes += a.Bytes / int64(a.Series) * int64(lacking)
