@@ -15,24 +15,15 @@ import (
 	"time"
 
 	"github.com/prometheus/alertmanager/alert"
-	"github.com/prometheus/alertmanager/config"
-	"github.com/prometheus/alertmanager/dispatch"
-	"github.com/prometheus/alertmanager/eventrecorder"
-	"github.com/prometheus/alertmanager/featurecontrol"
-	"github.com/prometheus/alertmanager/inhibit"
-	"github.com/prometheus/alertmanager/nflog"
 	"github.com/prometheus/alertmanager/notify"
-	"github.com/prometheus/alertmanager/provider/mem"
-	"github.com/prometheus/alertmanager/silence"
 	"github.com/prometheus/alertmanager/silence/silencepb"
-	"github.com/prometheus/alertmanager/timeinterval"
-	"github.com/prometheus/client_golang/prometheus"
 	prommodel "github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/notify/pager/plan/amtest"
 )
 
 var histories = flag.Uint64("histories", 40, "how many random histories to compare with Alertmanager")
@@ -134,44 +125,11 @@ func (l *listener) Notify(ctx context.Context, alerts ...*alert.Alert) notify.No
 	return notify.Success()
 }
 
-// startAlertmanager runs Alertmanager's own dispatcher, inhibitor, silencer and notification log until the test ends.
-func startAlertmanager(t *testing.T, configuration string, l *listener) (*mem.Alerts, *silence.Silences) {
-	loaded, err := config.Load(configuration)
-	require.NoError(t, err)
-	logger, events, flags, metrics := slog.New(slog.DiscardHandler), eventrecorder.NopRecorder(), featurecontrol.NoopFlags{}, prometheus.NewRegistry()
-	alerts, err := mem.NewAlerts(t.Context(), time.Hour, 0, nil, logger, events, metrics, flags)
-	require.NoError(t, err)
-	silences, err := silence.New(silence.Options{Retention: time.Hour, Metrics: metrics, EventRecorder: events})
-	require.NoError(t, err)
-	log, err := nflog.New(nflog.Options{Retention: time.Hour, Metrics: metrics})
-	require.NoError(t, err)
-	receivers := map[string][]notify.Integration{}
-	for _, r := range loaded.Receivers {
-		receivers[r.Name] = []notify.Integration{notify.NewIntegration(l, r.WebhookConfigs[0], "webhook", 0, r.Name)}
-	}
-	inhibitor := inhibit.NewInhibitor(alerts, loaded.InhibitRules, logger, events)
-	intervals := timeinterval.NewIntervener(map[string][]timeinterval.TimeInterval{"quiet": loaded.TimeIntervals[0].TimeIntervals})
-	pipeline := notify.NewPipelineBuilder(metrics, flags, events).New(
-		receivers, func() time.Duration { return 0 }, inhibitor, silence.NewSilencer(silences, logger, events), intervals, log, nil)
-	dispatcher := dispatch.NewDispatcher(alerts, dispatch.NewRoute(loaded.Route, nil), notify.MultiStage{notify.StageFunc(l.withDifferences), pipeline}, intervals,
-		func(d time.Duration) time.Duration { return d }, time.Minute, nil, logger, events, dispatch.NewDispatcherMetrics(false, metrics, flags), nil)
-	go inhibitor.Run()
-	inhibitor.WaitForLoading()
-	go dispatcher.Run(time.Now())
-	dispatcher.WaitForLoading()
-	t.Cleanup(func() {
-		dispatcher.Stop()
-		inhibitor.Stop()
-		alerts.Close()
-	})
-	return alerts, silences
-}
-
 func playOnAlertmanager(t *testing.T, configuration string, changes []change) *listener {
 	l := &listener{told: map[groupAlert]bool{}, spells: map[groupAlert]int{}}
 	bubble.Test(t, func(t *testing.T) {
 		l.began = time.Now()
-		alerts, silences := startAlertmanager(t, configuration, l)
+		alerts, silences := amtest.Start(t, configuration, l, notify.StageFunc(l.withDifferences))
 		starts := map[string]time.Time{}
 		for _, c := range changes {
 			time.Sleep(time.Until(l.began.Add(c.at)))

@@ -7,16 +7,16 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
-// Even a punctual alert of a rule tells of a time that lies a lateness back. So a flush judges it by the silences and time
+// Even a punctual alert of a rule tells of a time that lies a lag back: the lateness, and its group's offset. So a flush judges it by the silences and time
 // intervals of that time, and owes nothing. Two things go by the present as well, since they say "do not page me from now on":
 // a silence that began when it was made, and one that was made for an alert which the pager had already.
 
-// lateness is 0 for an alert that another program has posted.
-func (a *Alert) lateness() int64 {
+// lag is 0 for an alert that another program has posted.
+func (a *Alert) lag() int64 {
 	if len(a.Spells) == 0 {
 		return 0
 	}
-	return a.Spells[len(a.Spells)-1].Lateness
+	return pagerstate.Lag(a.Spells[len(a.Spells)-1])
 }
 
 func countsAtOnce(s *pagerstate.Silence, a *Alert) bool {
@@ -29,7 +29,7 @@ func (a *Alert) timesOfData(at int64) []int64 {
 	if len(a.Spells) == 0 {
 		return []int64{at}
 	}
-	return []int64{at - a.lateness(), at - a.lateness() - pagerstate.Punctuality.Milliseconds()}
+	return []int64{at - a.lag(), at - a.lag() - pagerstate.Punctuality.Milliseconds()}
 }
 
 // silencesOfFlush returns the IDs of the silences for which a flush at some time leaves out an alert.
@@ -54,8 +54,16 @@ func (v *View) intervalsOfFlush(g *Group, a *Alert, at int64) []string {
 
 // isMuted reports whether a flush at some time leaves out an alert of a group.
 func (v *View) isMuted(ctx context.Context, g *Group, a *Alert, at int64) bool {
-	return ctx.Err() != nil || len(v.intervalsOfFlush(g, a, at)) > 0 ||
-		v.InhibitedBy(ctx, a, at) != nil || len(v.silencesOfFlush(ctx, a, at)) > 0
+	return ctx.Err() != nil || len(v.intervalsOfFlush(g, a, at)) > 0 || v.inhibitsFlush(ctx, a, at) || len(v.silencesOfFlush(ctx, a, at)) > 0
+}
+
+// inhibitsFlush is silencesOfFlush for inhibition.
+func (v *View) inhibitsFlush(ctx context.Context, a *Alert, at int64) bool {
+	if len(a.Spells) == 0 {
+		return v.InhibitedBy(ctx, a, at) != nil
+	}
+	lately := span{at - pagerstate.Punctuality.Milliseconds(), at + 1}
+	return slices.ContainsFunc(v.inhibitionsOf(ctx, a), func(in *inhibition) bool { return in.fired.overlap(lately) })
 }
 
 // isMutedNow is isMuted by the present alone.
@@ -68,6 +76,9 @@ func (v *View) isMutedNow(ctx context.Context, g *Group, a *Alert) bool {
 // it outlasted that, which a rule with a long interval or an early pass knows sooner than a lateness later.
 func (v review) isMutedByData(ctx context.Context, n *Notification, a *Alert, told bool) bool {
 	muted := v.isMuted(ctx, n.Group, a, v.now)
+	if over := v.overAt(a); over <= v.now && !told && a.FiresAt(v.now) { // It is only left firing, and so has outlasted nothing.
+		return muted || v.isMuted(ctx, n.Group, a, over-1)
+	}
 	if !muted || told || len(a.Spells) == 0 || !a.FiresAt(v.now) || v.isMutedNow(ctx, n.Group, a) {
 		return muted
 	}
@@ -79,8 +90,11 @@ func (v review) isMutedByData(ctx context.Context, n *Notification, a *Alert, to
 		v.questions = append(v.questions, s)
 		// The plan that asks must not put the flush off, or the one that has the answers would pass it over.
 		until, answered := v.planner.answers[s]
-		known := min(until, v.now-s.Delay) + s.Delay - 1
-		if v.planner.answers == nil || (answered && known > oldest && !v.pastOf(ctx, n.Group, a, oldest).silencedAt(known)) {
+		known := min(until, v.now-s.Delay) - 1
+		if v.planner.answers == nil {
+			return false
+		}
+		if p := v.pastOf(ctx, n.Group, a, oldest); answered && known > oldest && !p.silencedAt(known) && !p.inhibitedAt(known+a.lag()) {
 			return false
 		}
 	}

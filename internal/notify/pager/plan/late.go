@@ -82,9 +82,9 @@ func (v review) unseen(s *pagerstate.Spell) bool {
 
 // A stay is the time of an alert that has yet to be judged.
 type stay struct {
-	from     int64
-	there    spans
-	lateness int64
+	from  int64
+	there spans
+	lag   int64
 	// late says that the flushes so far have not seen it as it was.
 	late bool
 	open []*pagerstate.Spell
@@ -107,10 +107,10 @@ func (v review) stayOf(a *Alert) stay {
 			}
 			st.from = min(st.from, there.from)
 			st.late = st.late || s.ReceivedAt > there.from+pagerstate.Punctuality.Milliseconds()
-		} else if before == nil || s.ReceivedAt == 0 || (there.to <= before.From && s.EndReceivedAt < before.From) {
+		} else if before == nil || (s.ReceivedAt == 0 && s.EndsAt != 0) || (there.to <= before.From && s.EndReceivedAt < before.From) {
 			continue
 		}
-		st.lateness, st.late = s.Lateness, st.late || endedLate(s)
+		st.lag, st.late = pagerstate.Lag(s), st.late || endedLate(s)
 		if there.to == unended {
 			st.open = append(st.open, s)
 		}
@@ -134,7 +134,15 @@ func (v review) flushesIn(there span, from int64) iter.Seq[int64] {
 	if v.openSince < there.from {
 		first, beat = max(there.from, v.openSince+wait), v.record.FlushedAt
 	}
-	return flushes(beat, interval, span{max(first, from), min(there.to, v.now)})
+	return flushes(beat, interval, span{max(first, from), v.knownEnd(there)})
+}
+
+// knownEnd returns how far a span is sure to have got by now. The news of its end may take a moment, even on time.
+func (v review) knownEnd(there span) int64 {
+	if there.to == unended {
+		return v.now - pagerstate.Punctuality.Milliseconds() - 1
+	}
+	return min(there.to, v.now)
 }
 
 func (v review) judge(ctx context.Context, a *Alert) (d verdict) {
@@ -157,29 +165,42 @@ func (v review) judge(ctx context.Context, a *Alert) (d verdict) {
 	}
 	wasMuted := before != nil
 	if st.late || st.awaited {
-		p := v.pastOf(ctx, v.group, a, min(st.from, last.to)-st.lateness-1)
+		p := v.pastOf(ctx, v.group, a, min(st.from, last.to)-st.lag-1)
 		inhibited := p.inhibitedAt(last.to - 1)
 		for _, there := range st.there {
 			for at := range v.flushesIn(there, st.from) {
-				muted := p.mutedAt(at, there, st.lateness)
+				muted := p.mutedAt(at, there, st.lag)
 				d.owed, wasMuted, inhibited = d.owed || !muted, wasMuted || muted, inhibited || p.inhibitedAt(at)
 			}
 		}
 		longAgo := v.now - longestAwaited.Milliseconds()
-		d.awaited = st.awaited && !d.owed && p.mutedAt(last.to-1, last, st.lateness) &&
+		d.awaited = st.awaited && !d.owed && p.mutedAt(last.to-1, last, st.lag) &&
 			(longAgo < last.to || p.inhibitedAt(longAgo) || p.silencedAt(longAgo))
 		d.void = len(st.open) == 0 && !d.owed && (before != nil || inhibited)
 	}
-	if wasMuted {
+	if wasMuted || (len(st.open) > 0 && v.mayHaveBeenMuted(ctx, a, st)) {
 		d.assumed = st.open
 	}
 	if d.awaited {
 		sureUntil = st.from
+	} else if len(st.open) > 0 { // The rest of its spell has yet to be judged.
+		sureUntil = min(sureUntil, v.knownEnd(last))
 	}
 	if d.owed || a.FiresAt(v.now) || sureUntil < last.to {
-		d.leftOut = &pagerstate.LeftOut{Alert: a.id, From: max(st.from, sureUntil), Owed: d.owed, Awaited: d.awaited}
+		d.leftOut = &pagerstate.LeftOut{Alert: a.id, From: max(st.from, sureUntil), Owed: d.owed, Awaited: d.awaited || (st.awaited && !d.owed)}
 	}
 	return d
+}
+
+// mayHaveBeenMuted is for an alert that no flush has left out. Its flushes may have been put off, or its mute may have ended within group_wait.
+func (v review) mayHaveBeenMuted(ctx context.Context, a *Alert, st stay) bool {
+	p, last := v.pastOf(ctx, v.group, a, st.from-st.lag-1), st.last()
+	for at := range v.flushesIn(last, st.from) {
+		if p.mutedAt(at, last, st.lag) {
+			return true
+		}
+	}
+	return p.mutedAt(max(last.from, st.from), last, st.lag)
 }
 
 // recalls reports whether an alert that was over by the last flush is to page now. If it may yet, it is kept.
@@ -219,7 +240,7 @@ func (v review) endedUnmuted(ctx context.Context, a *Alert) bool {
 	}
 	s := slices.MaxFunc(a.Spells, func(s, other *pagerstate.Spell) int { return cmp.Compare(s.EndsAt, other.EndsAt) })
 	there := v.onTime(a, s)
-	return (endedLate(s) || v.InhibitedBy(ctx, a, v.now) == nil) && !v.pastOf(ctx, v.group, a, s.EndsAt-1).mutedAt(there.to-1, there, s.Lateness)
+	return (endedLate(s) || v.InhibitedBy(ctx, a, v.now) == nil) && !v.pastOf(ctx, v.group, a, s.EndsAt-1).mutedAt(there.to-1, there, pagerstate.Lag(s))
 }
 
 // putOff leaves a flush due if it would notify nobody only for an awaited alert, or for one whose data has yet to pass the end

@@ -39,8 +39,9 @@ func (list spans) overlap(other span) bool {
 }
 
 // onTime returns when one of an alert's spells would have been there.
-func (v *View) onTime(a *Alert, s *pagerstate.Spell) span {
-	lag := pagerstate.Lag(s)
+func (v *View) onTime(a *Alert, s *pagerstate.Spell) span { return v.putOffBy(pagerstate.Lag(s), a, s) }
+
+func (v *View) putOffBy(lag int64, a *Alert, s *pagerstate.Spell) span {
 	switch {
 	case s.EndsAt != 0:
 		return span{s.StartsAt + lag, s.EndsAt + lag}
@@ -60,7 +61,16 @@ func (a *Alert) isLeftOver(at int64) bool {
 	return len(a.Spells) > 0 && !slices.ContainsFunc(a.Spells, lasts)
 }
 
-// An inhibition is the history of the sources that inhibit the same alerts by one rule.
+// overAt returns when a rule's alert would have been gone if nothing had come late, or unended.
+func (v *View) overAt(a *Alert) (end int64) {
+	for _, s := range a.Spells {
+		end = max(end, v.onTime(a, s).to)
+	}
+	return cmp.Or(end, unended)
+}
+
+// An inhibition is the history of the sources that inhibit the same alerts by one rule. It is put off by the lag of
+// those alerts, and not by the sources' own, so that data of the same time meet.
 type inhibition struct {
 	fired spans
 	// mistaken is when one of them inhibited only because its end came late.
@@ -73,10 +83,11 @@ type inhibitionKey struct {
 	sourceKey
 	// ofSources says that the inhibited alerts are sources too.
 	ofSources bool
+	lag       int64
 }
 
 func (v *View) inhibitionOf(ctx context.Context, rule int, a *Alert) *inhibition {
-	key := inhibitionKey{v.sourceKey(ctx, rule, a), a.sourceOf.has(rule)}
+	key := inhibitionKey{v.sourceKey(ctx, rule, a), a.sourceOf.has(rule), a.lag()}
 	if known := v.inhibitions[key]; known != nil {
 		return known
 	}
@@ -89,11 +100,11 @@ func (v *View) inhibitionOf(ctx context.Context, rule int, a *Alert) *inhibition
 			in.fired = append(in.fired, span{source.ReceivedAt, source.until})
 		}
 		for _, s := range source.Spells {
-			fired := v.onTime(source, s)
+			fired := v.putOffBy(key.lag, source, s)
 			in.fired = append(in.fired, fired)
 			if fired.to == unended {
 				in.unsureFrom = min(in.unsureFrom, fired.from)
-			} else if endedLate(s) {
+			} else if s.EndReceivedAt > fired.to+pagerstate.Punctuality.Milliseconds() {
 				in.mistaken = append(in.mistaken, span{fired.to, s.EndReceivedAt})
 			}
 		}
@@ -146,11 +157,11 @@ func (p past) silencedAt(at int64) bool {
 }
 
 // mutedAt reports whether a flush would have left out an alert that was there for a span. A silence
-// makes no difference after the alert's real end, which is a lateness before that of the span.
-func (p past) mutedAt(at int64, there span, lateness int64) bool {
-	present := min(at, there.to-lateness-1)
+// makes no difference after the alert's real end, which is a lag before that of the span.
+func (p past) mutedAt(at int64, there span, lag int64) bool {
+	present := min(at, there.to-lag-1)
 	if p.byArrival {
 		return p.inhibitedAt(at) || p.silencedAt(present)
 	}
-	return p.inhibitedAt(at) || p.silencedAt(at-lateness) || p.atOnce.overlap(span{at - lateness, present + 1})
+	return p.inhibitedAt(at) || p.silencedAt(at-lag) || p.atOnce.overlap(span{at - lag, present + 1})
 }

@@ -76,7 +76,7 @@ func (p outsidePage) wasDueBefore(end int64) bool {
 	there := p.onTime(p.alert, spell)
 	first := max(there.from, p.waited())
 	for at := range flushes(first, p.group.Route.GroupInterval.Milliseconds(), span{first, min(there.to, p.now, end)}) {
-		if !p.mutedAt(at, there, spell.Lateness) {
+		if !p.mutedAt(at, there, pagerstate.Lag(spell)) {
 			return true
 		}
 	}
