@@ -107,6 +107,8 @@ type Config struct {
 	Pagers Pagers
 	// Deleting, if set, reports whether a tenant's deletion has begun. Its pages are then left to ResolveAll.
 	Deleting func(tenant string) bool
+	// Generation, if set, returns that of the tenant which has a name now, if one does.
+	Generation func(tenant string) (uint64, bool)
 	// Standby, if set, reports whether a tenant is a copy of another cluster's. Nothing is sent for it.
 	Standby func(tenant string) bool
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
@@ -241,6 +243,17 @@ func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []
 	}
 	c.sent.Add(float64(len(alerts)))
 	return nil
+}
+
+// Generation tells a tenant from the earlier ones of its name. It reports false if there is none, or that is being deleted.
+func (c *Client) Generation(tenant string) (_ uint64, exists bool) {
+	switch {
+	case tenant == Operator || c.cfg.Generation == nil:
+		return 0, true
+	case c.cfg.Deleting != nil && c.cfg.Deleting(tenant):
+		return 0, false
+	}
+	return c.cfg.Generation(tenant)
 }
 
 func (c *Client) isStandby(tenant string) bool { return c.cfg.Standby != nil && c.cfg.Standby(tenant) }

@@ -22,8 +22,11 @@ import (
 const (
 	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves the alert at that
 	// time unless it is sent again, so Tidemark can be down for this long without resolving anything.
-	lifetime   = 6 * time.Hour
-	minBackoff = 250 * time.Millisecond
+	lifetime = 6 * time.Hour
+	// heartbeatLifetime takes its place for a rule that reads no series, as in Prometheus. No late data can concern such
+	// an alert, and a dead man's switch relies on its lapsing.
+	heartbeatLifetime = 4 * time.Minute
+	minBackoff        = 250 * time.Millisecond
 	// maxBackoff is also how soon a change of destinations is noticed.
 	maxBackoff = 5 * time.Second
 )
@@ -49,6 +52,10 @@ type DispatcherConfig struct {
 	Guard  *crashguard.Guard
 	// Expr returns the expression of a rule, or "" if there is no such rule.
 	Expr func(rulestate.RuleID) string
+	// ReadsNoSeries, if set, reports whether a rule exists, and has no selector.
+	ReadsNoSeries func(rulestate.RuleID) bool
+	// Wait, if set, returns how far the watermark must have passed a window of a group, if that still exists.
+	Wait func(group uint64, lateness time.Duration) (int64, bool)
 	// Route returns the labels that a page has from its rule.
 	Route func(*rulestate.Page) model.Labels
 	// Lateness, if set, returns a tenant's setting.
@@ -393,6 +400,9 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	for i, n := range batch {
 		alerts[i] = n.alert(d.Expr(n.Rule))
 		alerts[i].EndsAt = firingUntil(r.destination, max(now, n.StartsAt))
+		if !IsPager(r.destination) && d.ReadsNoSeries != nil && d.ReadsNoSeries(n.Rule) {
+			alerts[i].EndsAt = max(now, n.StartsAt) + heartbeatLifetime.Milliseconds()
+		}
 		if n.purpose != asResolved && IsPager(r.destination) {
 			alerts[i].overAt = n.EndsAt
 		}

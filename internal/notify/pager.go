@@ -98,6 +98,11 @@ func (d *Dispatcher) spellOf(tenant string, page *rulestate.Page) *pagerstate.Sp
 	if g := d.State.Group(page.Rule.Group); g != nil {
 		s.Delay = g.Delay
 	}
+	if s.Delay > 0 && d.Wait != nil { // A query_offset includes the lateness, and the rule state does not say which kind of delay it has.
+		if wait, known := d.Wait(page.Rule.Group, time.Duration(s.Lateness)*time.Millisecond); known {
+			s.Delay = wait
+		}
+	}
 	return s
 }
 

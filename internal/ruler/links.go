@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"maps"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/link"
@@ -33,6 +34,18 @@ func (s *Scheduler) routeOf(h *ownerPartition, page *rulestate.Page) model.Label
 	return page.Labels
 }
 
+func (s *Scheduler) readsNoSeries(h *ownerPartition, rule rulestate.RuleID) bool {
+	r := s.ruleOf(h, rule)
+	return r != nil && r.ReadsNoSeries()
+}
+
+func (s *Scheduler) waitOf(h *ownerPartition, group uint64, lateness time.Duration) (_ int64, known bool) {
+	if g := s.parsedGroupOf(h, group); g != nil {
+		return g.Wait(lateness), true
+	}
+	return 0, false
+}
+
 func (s *Scheduler) ruleOf(h *ownerPartition, rule rulestate.RuleID) *rules.Rule {
 	for _, r := range s.rulesOf(h, rule.Group) {
 		if r.Key == rule.Key {
@@ -43,8 +56,15 @@ func (s *Scheduler) ruleOf(h *ownerPartition, rule rulestate.RuleID) *rules.Rule
 }
 
 func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {
+	if g := s.parsedGroupOf(h, group); g != nil {
+		return g.Rules
+	}
+	return nil
+}
+
+func (s *Scheduler) parsedGroupOf(h *ownerPartition, group uint64) *rules.Group {
 	if g, ok := h.parsed.Load(group); ok {
-		return g.(parsedGroup).Rules
+		return g.(parsedGroup).Group
 	}
 	// A new leader may have pages to send before it has evaluated their group.
 	for _, source := range s.cfg.Catalog.RuleGroupsAt(h.ID()) {
@@ -53,7 +73,7 @@ func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {
 		}
 		if g, err := h.parse(s.cfg.Processors, group, source); err == nil {
 			h.parsed.LoadOrStore(group, parsedGroup{g, source})
-			return g.Rules
+			return g
 		}
 	}
 	return nil

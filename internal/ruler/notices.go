@@ -135,7 +135,7 @@ func (s *Scheduler) composeNotices(ctx context.Context, h *herald) {
 			h.final[t.ID] = len(outlooks[i].Waits) == 0
 			for _, a := range silenceNotices(reports[t.ID], &outlooks[i], h.open[t.ID], s.present()) {
 				h.roles[noticeKey{t.ID, string(a.Labels)}] = role
-				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, Partition: own[t.ID], Alert: a})
+				h.notices = append(h.notices, announce.Notice{Tenant: t.ID, FoundFor: t, Partition: own[t.ID], Alert: a})
 			}
 		}
 	}

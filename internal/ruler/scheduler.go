@@ -191,9 +191,11 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
 		Partition: r.ID(), Lateness: s.latenessOf,
-		Expr:       func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
-		Route:      func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
-		FiresUntil: func(page *rulestate.Page) int64 { return s.firesUntil(r.Rules(), page) },
+		Expr:          func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Route:         func(page *rulestate.Page) model.Labels { return s.routeOf(h, page) },
+		FiresUntil:    func(page *rulestate.Page) int64 { return s.firesUntil(r.Rules(), page) },
+		ReadsNoSeries: func(rule rulestate.RuleID) bool { return s.readsNoSeries(h, rule) },
+		Wait:          func(group uint64, lateness time.Duration) (int64, bool) { return s.waitOf(h, group, lateness) },
 		OtherShowings: func(ctx context.Context, tenant string, to uint64) ([]notify.Showing, error) {
 			return s.otherShowings(ctx, r.ID(), tenant, to)
 		},

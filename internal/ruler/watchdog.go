@@ -258,7 +258,7 @@ func byDelay(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) }
 
 func delayedNotice(t *tenant.Tenant, late []GroupStatus, now int64) *announce.Notice {
 	worst := slices.MaxFunc(late, byDelay)
-	return &announce.Notice{Tenant: t.ID, Partition: worst.Source.Owner, Alert: notify.Alert{
+	return &announce.Notice{Tenant: t.ID, FoundFor: t, Partition: worst.Source.Owner, Alert: notify.Alert{
 		Labels: model.FromStrings("alertname", delayedAlert, "severity", "critical"),
 		Annotations: model.FromStrings(
 			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. Their alerts will be late.",

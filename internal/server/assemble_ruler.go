@@ -30,6 +30,12 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		TenantURLs: n.catalog.AlertmanagerURLs,
 		Standby:    n.catalog.IsStandby,
 		Deleting:   func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
+		Generation: func(id string) (uint64, bool) {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return t.Generation, true
+			}
+			return 0, false
+		},
 		LongestWait: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return time.Duration(t.Settings.AlertmanagerWaitSeconds) * time.Second

@@ -310,6 +310,9 @@ func (s *State) DeleteTenant(tenant string) {
 	s.lockToChange()
 	defer s.mu.Unlock()
 	s.deleteTeam(tenant)
+	if s.version >= versionDeletedTroubles { // They name its senders and series.
+		delete(s.troubles, tenant)
+	}
 	s.releaseWitnesses(tenant, "")
 }
 

@@ -145,3 +145,13 @@ func BenchmarkHoldsOfManyBacklogs(b *testing.B) {
 		add()
 	}
 }
+
+func TestALaterTenantOfANameHasNoneOfTheEarlierOnesTroubles(t *testing.T) {
+	r, a, _ := twoSites(t, 5)
+	r.state.version = versionDeletedTroubles
+	r.failUnread(a, Upload{Key: 7, Length: 100})
+	r.pass(30 * second)
+	require.Positive(t, r.delay(a))
+	r.state.DeleteTenant(a.Tenant)
+	require.Zero(t, r.delay(a))
+}

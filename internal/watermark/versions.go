@@ -24,4 +24,5 @@ const (
 	versionLastHosts          = 11
 	versionUnorderedBacklogs  = 11
 	versionExitedZones        = 12
+	versionDeletedTroubles    = 12
 )

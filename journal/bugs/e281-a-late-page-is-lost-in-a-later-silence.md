@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A late breach never pages if only its beginning is known when it arrives in a later silence. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -33,6 +23,10 @@ Fairly sure, from reading. `review.judge` (`internal/notify/pager/plan/late.go`)
 
 The alert is not `awaited` either, since that needs a mute at the end of the known part. So `LeftOut.From` moves to the present. When the rest of the spell comes, it lies before `From`, and is never judged. A longer `group_wait` widens this.
 
-## The same mistake elsewhere
+## The fix
 
-Time intervals and inhibitions take the same path. Never move `From` beyond what is known of an open spell, muted or not.
+`LeftOut.From` never moves beyond what is known of an open spell, and the record says that the rest has yet to be judged.
+
+## The test
+
+`TestAnAlertNotifiesWhomAlertmanagerWouldWithPunctualData`, which is [the oracle of mutes](../the-oracle-of-mutes.md). The run above now passes.

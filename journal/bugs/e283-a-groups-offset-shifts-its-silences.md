@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A group's offset shifts the silences of all its alerts, which loses pages and makes false ones. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,10 +20,14 @@ By reading, one `smoothed` in a group shifts its silences by five minutes.
 
 ## The cause
 
-Sure from reading. A spell is placed at its times plus `Lag`, which is lateness plus the group's `Delay`. But `timesOfData` (`internal/notify/pager/plan/edges.go`) and `past.mutedAt` (`ontime.go`) go back only by the lateness. So mutes are read `Delay` too late.
+A spell is placed at its times plus `Lag`, which is lateness plus the group's `Delay`. But `timesOfData` (`internal/notify/pager/plan/edges.go`) and `past.mutedAt` (`ontime.go`) go back only by the lateness. So mutes are read `Delay` too late.
 
 Prometheus with Alertmanager would shift a `query_offset` too, but does not wait for a rule that reads ahead. The manual names only the lateness.
 
-## The same mistake elsewhere
+## The fix
 
-Time intervals use the same two functions. Go back by `pagerstate.Lag` wherever the time of the data is meant.
+Silences, time intervals and inhibition all go back by `pagerstate.Lag`. That now has the true wait of the group. The rule state keeps the whole `query_offset`, of which the lateness is a part, so a first try looked 15 s too far back.
+
+## The test
+
+`TestAnAlertNotifiesWhomAlertmanagerWouldWithPunctualData`, which is [the oracle of mutes](../the-oracle-of-mutes.md), and `TestAGroupsOffsetDoesNotShiftItsSilences`. The run above now passes.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-An alert that was inhibited throughout pages, if its start came late. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -31,6 +21,10 @@ Fairly sure, from reading. `shownTimer.planFor` (`internal/notify/plan.go`) leav
 
 The pager heeds that end only once it is `pagerstate.Punctuality`, 5 s, overdue (`IsLate` in `stayOf`, `internal/notify/pager/plan/late.go`). Until then the alert counts as firing, and its inhibitor is gone.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, this needs a spell of under five minutes, since longer ones are not prolonged. Give the pager a page's end as soon as it is known, or resolve no source before a target that ended no later.
+The pager already had the end. An alert that is only left firing is now also judged as of its last moment, so it cannot outlast a mute. Inhibition goes by the spans of the data, with the five seconds of grace that silences had.
+
+## The test
+
+`TestAnAlertNotifiesWhomAlertmanagerWouldWithPunctualData`, which is [the oracle of mutes](../the-oracle-of-mutes.md). The run above now passes.

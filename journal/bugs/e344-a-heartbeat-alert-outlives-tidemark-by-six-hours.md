@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A dead man's switch is fed for six hours after Tidemark has died. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -31,10 +21,14 @@ R10 promises the six hours, for good reason. But the manual never says what that
 
 ## The cause
 
-Every firing alert gets the same end, whatever it is for (internal/notify). Sure.
+Every firing alert gets the same end, whatever it is for (internal/notify).
 
-## The same mistake elsewhere
+## The fix
 
-By reading: a heartbeat that depends on data, such as `count(up) > 0`, also goes on while its tenant is held, in the tenant's own pager too.
+At an outside Alertmanager, the alert of a rule without a selector ends four minutes ahead, as Prometheus's does. So an outage of over four minutes resolves it, and it is notified again afterwards.
 
-Give the alerts of a rule that reads no series Prometheus's short end, since no late data can concern them. Add a field for other heartbeats, which then lapse when their rule is not evaluated.
+A heartbeat that reads series, such as `count(up) > 0`, cannot be told from any other alert, and keeps the six hours. The manual says which kind to use.
+
+## The test
+
+`TestOnlyAnAlertThatReadsNoSeriesLapsesSoonAfterTidemarkStops`. The run above now passes.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A second post of an alert cuts it short, so it resolves and pages again. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,8 +19,12 @@ A second post with an earlier end that is still in the future does the same (one
 
 ## The cause
 
-`mergeWord` in internal/partition/pagerstate/alert.go takes `posted.EndsAt` for an alert that goes on firing. Alertmanager's `Alert.Merge`, in the version that Tidemark links, keeps the old end if it is later and was given explicitly. Sure.
+`mergeWord` in internal/partition/pagerstate/alert.go takes `posted.EndsAt` for an alert that goes on firing. Alertmanager's `Alert.Merge`, in the version that Tidemark links, keeps the old end if it is later and was given explicitly.
 
-## The same mistake elsewhere
+## The fix
 
-Nowhere else that was seen: six other histories of posted alerts, and inhibition by two sources, equalled Alertmanager's. Note whether an end was explicit, and test `mergeWord` against `Alert.Merge` on random pairs of posts.
+From cluster version 12 an alert notes whether its latest post gave an end. If so, a later post can only put that end off, or resolve it.
+
+## The test
+
+`TestAnAlertThatIsPostedAgainEndsWhenItWouldInAlertmanager` compares 2,000 posts with `Alert.Merge`. The run above now passes.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A later tenant of a name is paged with the deleted tenant's alert, and sees its labels. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,6 +22,12 @@ If the name is not used again, they go to the cluster's Alertmanager, even if th
 
 Fairly sure. `announce.Notice` and the announcer's `key` (ruler/announce) have the tenant's name and no generation. `Budgets.Run` (ruler/serieslimit/budgets.go) announces the findings of its last survey, which can be up to a minute old. The notifier then looks the name up, and finds the later tenant.
 
-## The same mistake elsewhere
+## The fix
 
-By the code, every alert of Tidemark's own that goes through `announce`, such as `TidemarkSeriesLimit`, which names a sender and a series. Give `Notice` the generation, and drop one whose tenant is gone, except for a resolution to where it was first sent.
+A notice names the tenant for which it was found, and the announcer drops one whose tenant has gone. Each alert remembers its tenant's destinations, and a deleted tenant's is resolved only at those.
+
+From cluster version 12 a tenant's deletion also drops its troubles from the watermark. `TidemarkSeriesLimit` was made from those, and they held the later tenant's alerts.
+
+## The test
+
+`TestALaterTenantOfANameHearsNothingOfTheEarlierOnesAlerts` and `TestALaterTenantOfANameHasNoneOfTheEarlierOnesTroubles`. The run above now passes.

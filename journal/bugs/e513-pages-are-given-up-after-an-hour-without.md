@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A pager's receiver fails for over an hour. Alerts that ended over an hour before its return are never sent. No test shows it yet.
-
 ## How it showed
 
 An outside review of f5a61808 found it in the journal, the manual and the code.
@@ -19,3 +9,11 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** An ordinary fault
 - **Promise:** G11
 - **Source:** `giveUpAfter` in `internal/notify/pager/plan/plan.go`; `docs/pager.md`
+
+## The fix
+
+An ended alert is kept until the receiver is back. Those that ended over an hour ago may take a quarter of the pager's room, some 2,500 alerts, and less once the others take over half. Without that, one receiver that is down for good would keep new alerts from all the others. What is dropped beyond it belongs to [E529](e529-four-rare-ways-to-lose-a-page.md).
+
+## The test
+
+The scenario `failing`, and `TestAReceiverThatIsDownForGoodLeavesRoomForNewAlerts`.

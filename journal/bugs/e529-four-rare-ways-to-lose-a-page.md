@@ -10,7 +10,7 @@ Cause: Delivery of pages
 
 ## Known issue
 
-After a wrong date is corrected, a long stop of the cluster skips evaluations. An alert with huge labels never reaches an outside Alertmanager. Beyond 50,000 unsent resolved pages the oldest are dropped. Beyond a pager's limit on integrations, new alerts leave out their last routes. No test shows it yet.
+After a wrong date is corrected, a long stop of the cluster skips evaluations. An alert with huge labels never reaches an outside Alertmanager. Beyond 50,000 unsent resolved pages the oldest are dropped, and so are those beyond a quarter of a pager's room that have waited over an hour for a failing receiver. Beyond a pager's limit on integrations, new alerts leave out their last routes. No test shows it yet.
 
 ## How it showed
 

@@ -81,7 +81,7 @@ type group struct {
 func (p PostableAlert) stored(now int64, resolveTimeout time.Duration) (*pagerstate.Alert, error) {
 	a := &pagerstate.Alert{
 		Labels: fromMap(p.Labels), Annotations: fromMap(p.Annotations), GeneratorUrl: []byte(p.GeneratorURL),
-		EndsAt: p.EndsAt.or(now + resolveTimeout.Milliseconds()),
+		EndsAt: p.EndsAt.or(now + resolveTimeout.Milliseconds()), ExplicitEnd: !p.EndsAt.IsZero(),
 	}
 	a.StartsAt = p.StartsAt.or(min(now, a.EndsAt))
 	switch {

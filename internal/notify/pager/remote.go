@@ -65,6 +65,9 @@ func (s *Service) Read(ctx context.Context, id string, withAlerts bool) (*pagers
 func (s *Service) Put(ctx context.Context, id string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if s.writesV11() {
+		keepToV11(alerts)
+	}
 	for {
 		source := s.cfg.Catalog.Pager(id)
 		if source == nil {

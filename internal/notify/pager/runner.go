@@ -147,7 +147,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	}
 	now := r.Now()
 	room := r.room(r.tenant)
-	r.planner.AlertBytes, r.planner.WritesV11 = room, r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion().WritesV11()
+	r.planner.AlertBytes, r.planner.WritesV11 = room, r.writesV11()
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}

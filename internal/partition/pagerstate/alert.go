@@ -46,6 +46,7 @@ func mergeWord(old, posted *Alert, c *Change) *Alert {
 	merged := &Alert{
 		Labels: posted.Labels, Annotations: posted.Annotations, GeneratorUrl: posted.GeneratorUrl,
 		StartsAt: posted.StartsAt, EndsAt: posted.EndsAt, ReceivedAt: at, UpdatedAt: at, Final: posted.Final, OverAt: posted.OverAt,
+		ExplicitEnd: posted.ExplicitEnd,
 	}
 	switch {
 	case !firing && resolves:
@@ -70,7 +71,11 @@ func mergeWord(old, posted *Alert, c *Change) *Alert {
 		return merged
 	}
 	merged.StartsAt = min(old.StartsAt, posted.StartsAt)
-	if merged.StartsAt == old.StartsAt && merged.EndsAt == old.EndsAt && merged.OverAt == old.OverAt &&
+	if old.ExplicitEnd { // As in Alertmanager, only a resolution cuts such an alert short.
+		merged.EndsAt = max(old.EndsAt, posted.EndsAt)
+	}
+	sameEnd := merged.EndsAt == old.EndsAt && merged.OverAt == old.OverAt && merged.ExplicitEnd == old.ExplicitEnd
+	if merged.StartsAt == old.StartsAt && sameEnd &&
 		bytes.Equal(merged.Annotations, old.Annotations) && bytes.Equal(merged.GeneratorUrl, old.GeneratorUrl) {
 		return old
 	}

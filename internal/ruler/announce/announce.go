@@ -7,17 +7,20 @@
 // Invariants:
 //   - An alert is resolved only by a node that can see that it is over, and that node tries until it is taken.
 //   - A destination that does not answer holds up no other.
+//   - A later tenant of a name hears nothing of an earlier one's alerts. Those are resolved only where they were sent.
 //   - An alert that no node repeats fires for its lifetime. That ends one which no log has, and all its nodes have forgotten.
 package announce
 
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -31,6 +34,8 @@ const (
 // A Notice is an alert that fires as far as this node knows.
 type Notice struct {
 	Tenant string
+	// FoundFor is the tenant as it was when the alert was found, unless that was just now.
+	FoundFor *tenant.Tenant
 	// Alert needs no EndsAt, and keeps the StartsAt and the external labels that it first had.
 	Alert notify.Alert
 	// Partition is the one whose log keeps the alert. The caller may find the Role by it.
@@ -83,6 +88,10 @@ type spell struct {
 	deliveries map[string]*delivery
 	// owed says that this node has spoken of it, and so must resolve it even as a Witness. Its word may have come after the leader's.
 	owed, resolved bool
+	// generation is its tenant's, and destinations are those that this had when it was last seen. orphaned says that it has been deleted since.
+	generation   uint64
+	destinations []string
+	orphaned     bool
 	// logged says that one of this node's replicas has it.
 	logged bool
 }
@@ -99,20 +108,25 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 	for k, partitions := range memory.ledIn {
 		if a.spells[k] == nil {
 			n := Notice{Tenant: k.tenant, Alert: memory.alerts[k], Partition: partitions[0]}
-			a.spells[k] = &spell{Notice: n, seenAt: mono, deliveries: map[string]*delivery{}}
+			generation, _ := a.notifier.Generation(k.tenant)
+			a.spells[k] = &spell{Notice: n, generation: generation, seenAt: mono, deliveries: map[string]*delivery{}}
 		}
 	}
 	fires := map[key]bool{}
 	for _, n := range firing {
+		generation, exists := a.notifier.Generation(n.Tenant)
+		if !exists || (n.FoundFor != nil && n.FoundFor.Generation != generation) {
+			continue
+		}
 		k := key{n.Tenant, string(n.Alert.Labels)}
 		fires[k] = true
 		s := a.spells[k]
-		if s == nil || s.endedAt != 0 {
+		if s == nil || s.endedAt != 0 || s.generation != generation || s.orphaned {
 			first, kept := memory.alerts[k]
 			if !kept || s != nil {
 				first = a.notifier.Stamped(n.Tenant, n.Alert)
 			}
-			s = &spell{Notice: Notice{Alert: first}, deliveries: map[string]*delivery{}}
+			s = &spell{Notice: Notice{Alert: first}, generation: generation, deliveries: map[string]*delivery{}}
 			a.spells[k] = s
 		}
 		n.Alert = n.Alert.Continuing(s.Alert)
@@ -123,11 +137,12 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 	for k, s := range a.spells {
 		_, s.logged = memory.alerts[k]
 		role := a.role(s.Notice)
-		s.owed = role == Speaker || (s.owed && role != Blind)
+		a.follow(s)
+		s.owed = role == Speaker || (s.owed && (role != Blind || s.orphaned))
 		switch {
 		case s.resolved || mono-s.seenAt > s.lifetime():
 			delete(a.spells, k)
-		case fires[k] && role == Speaker:
+		case fires[k] && role == Speaker && !s.orphaned:
 			due[k.tenant] = append(due[k.tenant], s)
 		case !fires[k] && s.owed:
 			s.endedAt = cmp.Or(s.endedAt, max(now-Every.Milliseconds(), s.Alert.StartsAt+1))
@@ -136,6 +151,20 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 	}
 	a.send(ctx, now, mono, due)
 	a.remember(memory, fires)
+}
+
+// follow keeps a spell's destinations up to date. Those of a deleted tenant stay as they were, but for its pager, which is gone.
+func (a *Announcer) follow(s *spell) {
+	destinations := a.notifier.Destinations(s.Tenant)
+	if s.Alert.AboutOutage {
+		destinations = a.notifier.OutageDestinations(s.Tenant)
+	}
+	// The generation is read last, so that it covers the destinations.
+	if generation, exists := a.notifier.Generation(s.Tenant); exists && generation == s.generation && !s.orphaned {
+		s.destinations = slices.Compact(slices.Sorted(slices.Values(destinations)))
+		return
+	}
+	s.orphaned, s.destinations = true, slices.DeleteFunc(s.destinations, notify.IsPager)
 }
 
 func (s *spell) lifetime() time.Duration {

@@ -40,15 +40,14 @@ func (p post) triedAt() time.Duration { return p.spells[0].deliveries[p.destinat
 // send posts those of each tenant's spells that are due at each of its destinations. The round began at the given times.
 func (a *Announcer) send(ctx context.Context, now int64, mono time.Duration, byTenant map[string][]*spell) {
 	queues := map[string][]post{}
-	destinations := map[string][]string{}
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) { // In a map's order, a simulation would not replay.
 		spells := byTenant[tenant]
 		slices.SortFunc(spells, func(a, b *spell) int { return bytes.Compare(a.Alert.Labels, b.Alert.Labels) })
-		destinations[tenant] = a.notifier.Destinations(tenant)
-		if spells[0].Alert.AboutOutage {
-			destinations[tenant] = a.notifier.OutageDestinations(tenant)
+		var destinations []string
+		for _, s := range spells {
+			destinations = append(destinations, s.destinations...)
 		}
-		for _, destination := range slices.Compact(slices.Sorted(slices.Values(destinations[tenant]))) {
+		for _, destination := range slices.Compact(slices.Sorted(slices.Values(destinations))) {
 			queue := destination
 			if notify.IsPager(destination) {
 				queue = ""
@@ -64,15 +63,18 @@ func (a *Announcer) send(ctx context.Context, now int64, mono time.Duration, byT
 		all.Go(func() { a.drain(ctx, now, mono, posts, queue == "") })
 	}
 	all.Wait()
-	for tenant, spells := range byTenant {
+	for _, spells := range byTenant {
 		for _, s := range spells {
-			s.resolved = s.endedAt != 0 && !slices.ContainsFunc(destinations[tenant], func(d string) bool { return !s.deliveries[d].resolved })
+			s.resolved = s.endedAt != 0 && !slices.ContainsFunc(s.destinations, func(d string) bool { return !s.deliveries[d].resolved })
 		}
 	}
 }
 
 // isDue also gives the spell a delivery for the destination, so that posts need not change the map.
 func (s *spell) isDue(destination string, mono time.Duration) bool {
+	if !slices.Contains(s.destinations, destination) {
+		return false
+	}
 	d := s.deliveries[destination]
 	if d == nil {
 		d = &delivery{}

@@ -124,7 +124,7 @@ func (w *Budgets) survey(ctx context.Context, t *tenant.Tenant) finding {
 		found.complete = found.complete && standing.Complete
 		for _, use := range standing.Fullest {
 			if use.IsNear() {
-				found.notices = append(found.notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: w.alert(t, b, use)})
+				found.notices = append(found.notices, announce.Notice{Tenant: t.ID, FoundFor: t, Partition: t.Layout.First(), Alert: w.alert(t, b, use)})
 			}
 		}
 	}

@@ -117,7 +117,7 @@ func (cfg Config) rejecting() (notices []announce.Notice) {
 		if t.Settings.SeriesBudgets.AnyEnforced() {
 			remedy += " tidemark budgets shows what has met its limit in series_budgets."
 		}
-		notices = append(notices, announce.Notice{Tenant: t.ID, Partition: t.Layout.First(), Alert: notify.Alert{
+		notices = append(notices, announce.Notice{Tenant: t.ID, FoundFor: t, Partition: t.Layout.First(), Alert: notify.Alert{
 			Labels: model.FromStrings("alertname", rejectedName, "severity", "warning"), StartsAt: now,
 			Annotations: model.FromStrings(
 				"summary", summary, "remedy", remedy, "link", link.Site{URL: cfg.Link, Tenant: t.ID}.Alerts()),

@@ -76,7 +76,9 @@ func (v *View) isMutedNow(ctx context.Context, g *Group, a *Alert) bool {
 // it outlasted that, which a rule with a long interval or an early pass knows sooner than a lateness later.
 func (v review) isMutedByData(ctx context.Context, n *Notification, a *Alert, told bool) bool {
 	muted := v.isMuted(ctx, n.Group, a, v.now)
-	if over := v.overAt(a); over <= v.now && !told && a.FiresAt(v.now) { // It is only left firing, and so has outlasted nothing.
+	// An alert that is left firing has outlasted nothing. But one that was long over when it came is for judge alone.
+	cameOver := v.leftOut[a.id] == nil && a.isLeftOver(v.now)
+	if over := v.overAt(a); over <= v.now && !told && a.FiresAt(v.now) && !cameOver {
 		return muted || v.isMuted(ctx, n.Group, a, over-1)
 	}
 	if !muted || told || len(a.Spells) == 0 || !a.FiresAt(v.now) || v.isMutedNow(ctx, n.Group, a) {

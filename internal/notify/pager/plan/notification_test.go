@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,4 +68,25 @@ func TestANotificationKeepsItsIDUntilTheReceiverAnswers(t *testing.T) {
 	}
 	w.store(n.Failed(w.now, "refused"))
 	require.NotEqual(t, first, w.due(false).ID("t"))
+}
+
+func TestAReceiverThatIsDownForGoodLeavesRoomForNewAlerts(t *testing.T) {
+	const room = 16 << 10
+	w := newWorld(t)
+	w.configure(oneRoute(""))
+	planner := New(w.config, w.configuredAt)
+	planner.AlertBytes = room
+	var last *Notification
+	for host := range 100 {
+		w.post([]string{fmt.Sprint("Down host=", host)}, w.now+(10*time.Minute).Milliseconds())
+		w.now += (20 * time.Minute).Milliseconds()
+		p, err := planner.Plan(t.Context(), w.state.Tenant("t"), w.now, w.logBytes, func(uint64) bool { return false })
+		require.NoError(t, err)
+		last = p.Notifications[0]
+		w.commit(cmp.Or(p.Change, &pagerstate.Change{}))
+		w.store(last.Failed(w.now, "down"))
+		own, _ := w.state.Bytes("t")
+		require.Less(t, own, int64(room/2))
+	}
+	require.Greater(t, len(last.Firing), 12, "those of the last hours are still owed")
 }

@@ -21,8 +21,8 @@ const (
 	firstRetry, lastRetry = time.Second, 30 * time.Second
 	// longestPause bounds what a receiver may ask for instead, so that a wrong header cannot keep a page back for hours.
 	longestPause = 10 * time.Minute
-	// giveUpAfter is how long an alert that has ended is kept for an integration that fails.
-	giveUpAfter = time.Hour
+	// An alert that has ended is kept for an integration that fails. After surelyKeptFor it needs room that no newer one does.
+	surelyKeptFor = time.Hour
 	// keepEndedFor is how long an alert that has ended is kept in any case, so that a late request cannot make it fire again.
 	// Only the latest maxEndedBytes are kept for that, and fewer in a pager with little room.
 	keepEndedFor  = 15 * time.Minute
@@ -67,6 +67,8 @@ type planning struct {
 	needed map[*Alert]bool
 	// unsettled has the ended alerts that will be owed a page if what inhibited them turns out to have ended sooner.
 	unsettled map[*Alert]bool
+	// crowdedOut has the alerts that ended long ago, and for which there is no room.
+	crowdedOut map[*Alert]bool
 	// crowded says that the alerts take over half of their room.
 	crowded bool
 	// muted has the alerts that are in Plan.Muted.
@@ -98,6 +100,7 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 		alertBytes += pagerstate.Memory(a)
 	}
 	w.unsettled, w.crowded = map[*Alert]bool{}, p.AlertBytes != 0 && alertBytes > p.AlertBytes/2
+	w.crowdedOut = w.findCrowdedOut()
 	moving := w.moveDebts(ctx)
 	w.busy = func(key uint64) bool { return moving[key] || busy(key) }
 	for _, g := range w.Groups {
@@ -118,6 +121,27 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 	}
 	w.limitNotifications()
 	return w.Plan, nil
+}
+
+// findCrowdedOut lets the alerts that ended long ago have a quarter of the room, and less once the others take over half.
+// Otherwise one receiver that is down for good would keep new alerts from all the others. The oldest go first.
+func (w *planning) findCrowdedOut() map[*Alert]bool {
+	out, all := map[*Alert]bool{}, cmp.Or(w.planner.AlertBytes, math.MaxInt64)
+	var old []*Alert
+	room := all / 4 * 3
+	for _, a := range w.Alerts {
+		if w.now-a.until > surelyKeptFor.Milliseconds() {
+			old = append(old, a)
+		} else {
+			room -= pagerstate.Memory(a.Alert)
+		}
+	}
+	room = min(room, all/4)
+	for _, a := range slices.Backward(old) {
+		room -= pagerstate.Memory(a.Alert)
+		out[a] = room < 0
+	}
+	return out
 }
 
 // Postpone leaves a notification out of the plans for as long as its receiver has asked. Only this Planner knows of
@@ -168,11 +192,11 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 		r = w.newRecord(place{g, in, key})
 	}
 	told := toldOf(r)
-	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
+	failedForLong := r.Failure != nil && w.now-r.Failure.Since > surelyKeptFor.Milliseconds()
 	review := w.review(g, r)
 	var members []*Alert
 	for _, a := range g.Alerts {
-		givenUp := failedForLong && w.now-a.until > giveUpAfter.Milliseconds()
+		givenUp := failedForLong && w.crowdedOut[a]
 		if a.FiresAt(w.now) || (!givenUp && (told[a.id] || a.FiresAt(r.FlushedAt) || review.recalls(ctx, a))) {
 			members = append(members, a)
 			w.needed[a] = true

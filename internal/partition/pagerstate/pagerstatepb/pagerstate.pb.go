@@ -37,7 +37,9 @@ type Alert struct {
 	// Set on a late alert that is left firing although it was over at this time.
 	OverAt int64 `protobuf:"varint,9,opt,name=over_at,json=overAt,proto3" json:"over_at,omitempty"`
 	// The latest spells of a rule's alert. In a change, the first is the one that is posted. From cluster version 10.
-	Spells        []*Spell `protobuf:"bytes,10,rep,name=spells,proto3" json:"spells,omitempty"`
+	Spells []*Spell `protobuf:"bytes,10,rep,name=spells,proto3" json:"spells,omitempty"`
+	// The latest post came from another program, and gave an end. From cluster version 12.
+	ExplicitEnd   bool `protobuf:"varint,11,opt,name=explicit_end,json=explicitEnd,proto3" json:"explicit_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,13 @@ func (x *Alert) GetSpells() []*Spell {
 		return x.Spells
 	}
 	return nil
+}
+
+func (x *Alert) GetExplicitEnd() bool {
+	if x != nil {
+		return x.ExplicitEnd
+	}
+	return false
 }
 
 // A Spell is one page of a rule: a span of the data's time for which its alert fired.
@@ -1260,7 +1269,7 @@ var File_internal_partition_pagerstate_pagerstatepb_pagerstate_proto protoreflec
 
 const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc = "" +
 	"\n" +
-	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\xbf\x02\n" +
+	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\xe2\x02\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12#\n" +
@@ -1274,7 +1283,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x05final\x18\b \x01(\bR\x05final\x12\x17\n" +
 	"\aover_at\x18\t \x01(\x03R\x06overAt\x122\n" +
 	"\x06spells\x18\n" +
-	" \x03(\v2\x1a.tidemark.pagerstate.SpellR\x06spells\"\x86\x02\n" +
+	" \x03(\v2\x1a.tidemark.pagerstate.SpellR\x06spells\x12!\n" +
+	"\fexplicit_end\x18\v \x01(\bR\vexplicitEnd\"\x86\x02\n" +
 	"\x05Spell\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\x04R\x04page\x12\x1b\n" +

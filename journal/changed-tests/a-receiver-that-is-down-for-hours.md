@@ -1,0 +1,7 @@
+# The pager's tests of a long failure, of keys and of templates
+
+| Test | It asked | It now asks |
+|---|---|---|
+| The scenario `failing` | That an alert which ended two hours before its receiver was back is given up | That it is told, and then resolved (E513). The times and all other lines are unchanged |
+| `TestEachIntegrationSendsWhatItsServiceExpects` | The group key `{}:{}` | The same with its tenant before it (E402) |
+| `TestAPatternWithoutTemplateFilesIsRefusedOnlyIfATemplateIsMissing` | An error from the sandbox | The same text as `Accepted.Flaw`, for which the API answers 400 (E342) |
