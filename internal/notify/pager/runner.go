@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	betweenPlans = 20 * time.Millisecond
 	// maxSleep is how soon a step of the wall clock is noticed.
 	maxSleep = 30 * time.Second
+	// A plan's backlog is sent for planRatio times as long as the plan took to make, but for longestBacklog at most.
+	planRatio, longestBacklog = 8, 5 * time.Second
 	// troublePause is the wait after a failure that is not the receiver's.
 	troublePause = time.Second
 )
@@ -78,11 +81,7 @@ func (r *runner) run(ctx context.Context) {
 	for r.store.lasts() && !r.isStandby(r.tenant) {
 		// A notification is forgotten before the state is read, so the state has its record.
 		for len(r.finished) > 0 {
-			ended := <-r.finished
-			delete(r.underWay, ended.key)
-			if ended.retryAfter > 0 && ended.source == r.source.Load() {
-				r.planner.Postpone(ended.key, r.Now(), ended.retryAfter)
-			}
+			r.noteEnded(<-r.finished)
 		}
 		state := r.store.read(r.tenant)
 		if state == nil {
@@ -102,6 +101,13 @@ func (r *runner) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (r *runner) noteEnded(ended outcome) {
+	delete(r.underWay, ended.key)
+	if ended.retryAfter > 0 && ended.source == r.source.Load() {
+		r.planner.Postpone(ended.key, r.Now(), ended.retryAfter)
 	}
 }
 
@@ -145,7 +151,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 			return 0, err
 		}
 	}
-	now := r.Now()
+	now, began := r.Now(), r.cfg.Clock.Mono()
 	room := r.room(r.tenant)
 	r.planner.AlertBytes, r.planner.WritesV11 = room, r.writesV11()
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
@@ -163,16 +169,41 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	if err != nil {
 		return 0, err
 	}
-	if !r.confirm(ctx, source, p.Notifications) {
+	freshUntil := began + min(planRatio*(r.cfg.Clock.Mono()-began), longestBacklog)
+	backlog := slices.Concat(p.Notifications, p.Backlog)
+	if !r.confirm(ctx, source, backlog) {
 		return 0, nil
 	}
-	r.startAttempts(ctx, source, p.Notifications)
+	backlog = r.startAttempts(ctx, source, backlog)
 	r.noteMuted(p)
 	if p.Change != nil {
 		p.Change.Records = p.Change.Records[:min(len(p.Change.Records), maxRecordsPerEntry)]
-		return 0, r.store.commit(ctx, p.Change)
+		if p.Next, err = r.Now(), r.store.commit(ctx, p.Change); err != nil {
+			return 0, err
+		}
 	}
+	r.sendBacklog(ctx, source, state, backlog, freshUntil)
 	return time.Duration(min(p.Next-r.Now(), maxSleep.Milliseconds())) * time.Millisecond, nil
+}
+
+// sendBacklog starts a plan's other notifications as places come free. A plan reads all the tenant's alerts, so in a storm
+// one for each place would take all the time. A new silence or configuration counts at once, and other news at the next plan.
+func (r *runner) sendBacklog(ctx context.Context, source *catalog.Pager, planned *pagerstate.Tenant, backlog []*plan.Notification, until time.Duration) {
+	for len(backlog) > 0 && len(r.underWay) > 0 {
+		select {
+		case ended := <-r.finished:
+			r.noteEnded(ended)
+		case <-time.After(until - r.cfg.Clock.Mono()):
+			return
+		case <-ctx.Done():
+			return
+		}
+		isNewSilence := func(s *pagerstate.Silence) bool { return !slices.Contains(planned.Silences, s) }
+		if r.cfg.Clock.Mono() >= until || r.cfg.Catalog.Pager(r.tenant) != source || slices.ContainsFunc(r.store.read(r.tenant).GetSilences(), isNewSilence) {
+			return
+		}
+		backlog = r.startAttempts(ctx, source, backlog)
+	}
 }
 
 // confirm reports false if the configuration by which some notifications were planned has been replaced. Without the
@@ -205,20 +236,21 @@ func (r *runner) load(source *catalog.Pager) error {
 	return nil
 }
 
-// startAttempts starts as many notifications as there is room for. The end of each leads to another plan.
-func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) {
+// startAttempts starts as many notifications as there is room for. It returns the others.
+func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) (left []*plan.Notification) {
 	attempts := map[*amconfig.Integration]int{}
 	for _, in := range r.underWay {
 		attempts[in]++
 	}
 	for _, n := range notifications {
 		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
+			left = append(left, n)
 			continue
 		}
 		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
 		end, ok := r.gate.enter(r.tenant, n.Attempts() == 0)
 		if !ok {
-			return
+			return nil
 		}
 		attempts[n.Integration]++
 		r.underWay[n.Key] = n.Integration
@@ -234,4 +266,5 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 			r.wakeUp()
 		}()
 	}
+	return left
 }

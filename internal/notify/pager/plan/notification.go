@@ -28,6 +28,7 @@ type Notification struct {
 	Thread *pagerstate.Thread
 
 	before, after *pagerstate.Record
+	dueAt         int64
 	// untoldEnd says that an alert has ended of which the integration would be told, if it took resolutions.
 	untoldEnd bool
 	// unmutesSoon says that an alert is left out only for a mute that is over, and whose end its data has yet to pass.

@@ -41,11 +41,14 @@ const (
 // So a receiver that hangs leaves room for the tenant's others.
 const MaxAttemptsAtOnce, MaxTenantAttempts = 8, 64
 
+// maxBacklog bounds Plan.Backlog.
+const maxBacklog = 512
+
 // A Plan is what a tenant's pager is to do now.
 type Plan struct {
-	// Notifications are to be sent, in this order if not all at once. There are no more than could be under way together, and
-	// the others that are due are in a later plan.
-	Notifications []*Notification
+	// Notifications are to be sent, in this order if not all at once. There are no more than could be under way together.
+	// Backlog has the next that are due, so that a storm needs no new plan for each few. Any others are in a later plan.
+	Notifications, Backlog []*Notification
 	// Change records the flushes that notify nobody, and forgets what is no longer needed. It is nil if there is nothing of either.
 	Change *pagerstate.Change
 	// Next is when to plan again if the state has not changed by then.
@@ -168,20 +171,23 @@ func (w *planning) admit(g *Group) bool {
 	return true
 }
 
-// limitNotifications keeps as many notifications as the tenant and each integration may send at once. It prefers the
-// fewest attempts, so that a failing notification cannot starve the others.
+// limitNotifications keeps as many notifications as the tenant and each integration may send at once, and the backlog. It prefers the
+// fewest attempts, so that a failing notification cannot starve the others, and then pages to resolutions and repeats.
 func (w *planning) limitNotifications() {
-	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
-	counts := map[*amconfig.Integration]int{}
-	kept := 0
-	w.Notifications = slices.DeleteFunc(w.Notifications, func(n *Notification) bool {
-		if kept == MaxTenantAttempts || counts[n.Integration] == MaxAttemptsAtOnce {
-			return true
-		}
-		counts[n.Integration]++
-		kept++
-		return false
+	all := slices.Concat(w.Notifications, w.Backlog)
+	slices.SortStableFunc(all, func(a, b *Notification) int {
+		return cmp.Or(a.Attempts()-b.Attempts(), min(len(b.untold), 1)-min(len(a.untold), 1), cmp.Compare(a.dueAt, b.dueAt))
 	})
+	w.Notifications, w.Backlog = nil, nil
+	counts := map[*amconfig.Integration]int{}
+	for _, n := range all {
+		if len(w.Notifications) < MaxTenantAttempts && counts[n.Integration] < MaxAttemptsAtOnce {
+			counts[n.Integration]++
+			w.Notifications = append(w.Notifications, n)
+		} else if len(w.Backlog) < maxBacklog {
+			w.Backlog = append(w.Backlog, n)
+		}
+	}
 }
 
 // consider flushes a group for one integration, if that is due.
@@ -221,7 +227,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	if in.SendResolved {
 		w.doubtRefired(r, due, members, told)
 	}
-	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, listedAt: w.now, writesV11: w.planner.WritesV11}
+	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, dueAt: due, listedAt: w.now, writesV11: w.planner.WritesV11}
 	review.sort(ctx, n, members, told, due)
 	if !review.putOff(n, told, due) {
 		w.flush(n, review, members, told)
@@ -361,7 +367,7 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	}
 	n.untold = slices.DeleteFunc(append(debtsOf(r), r.Firing...), func(id uint64) bool { return told[id] })
 	w.Notifications = append(w.Notifications, n)
-	if len(w.Notifications) == 2*MaxTenantAttempts {
+	if len(w.Notifications) == maxBacklog {
 		w.limitNotifications()
 	}
 }
