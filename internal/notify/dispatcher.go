@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -56,7 +55,7 @@ type DispatcherConfig struct {
 	ReadsNoSeries func(rulestate.RuleID) bool
 	// Wait, if set, returns how far the watermark must have passed a window of a group, if that still exists.
 	Wait func(group uint64, lateness time.Duration) (int64, bool)
-	// Route returns the labels that a page has from its rule.
+	// Route returns the labels that a page has from its rule. If it is nil, they are taken to be all.
 	Route func(*rulestate.Page) model.Labels
 	// Lateness, if set, returns a tenant's setting.
 	Lateness func(tenant string) time.Duration
@@ -82,6 +81,7 @@ type Dispatcher struct {
 	underWay   resolutionsUnderWay
 	stragglers stragglers
 	copying    sync.Mutex
+	reported   reportedPages
 
 	routes map[route]*routeState
 }
@@ -99,6 +99,7 @@ type routeState struct {
 	refusalFinder
 	namesakeTimer
 	reportTimer
+	cutShortTimer reportTimer
 	// toRepeat has the labels that are to be repeated once the route is idle. No task uses it.
 	toRepeat map[string]bool
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
@@ -110,8 +111,12 @@ type routeState struct {
 
 // NewDispatcher returns a Dispatcher that is not yet running.
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
+	if cfg.Route == nil {
+		cfg.Route = func(page *rulestate.Page) model.Labels { return page.Labels }
+	}
 	d := &Dispatcher{DispatcherConfig: cfg, wake: wakeup.New(), finished: make(chan func()), routes: map[route]*routeState{}}
 	d.inFlight = inFlightPages{takeover: d.latestTime(), leaderSince: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
+	d.reported.pages = map[uint64]string{}
 	d.stragglers = stragglers{own: map[audience]map[string]straggler{}, toRepeat: map[audience]map[string]bool{}}
 	return d
 }
@@ -136,87 +141,6 @@ func (d *Dispatcher) Run(ctx context.Context) {
 		}
 		timer.Reset(d.dispatch(ctx))
 	}
-}
-
-// dispatch starts the tasks that are due, and returns when to look again.
-func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
-	now := d.Now()
-	mono := d.Clock.Mono()
-	next := maxBackoff
-	toRepeat := d.stragglers.takeRepeats()
-	idle := func(r route) (*routeState, bool) {
-		state := d.routes[r]
-		if state == nil {
-			state = &routeState{repeatAt: mono + time.Duration(xxh3.HashString(r.tenant+r.destination)%uint64(repeatEvery))}
-			state.toRepeat = map[string]bool{}
-			d.routes[r] = state
-		}
-		state.inUse = true
-		if state.retryAt > mono {
-			next = min(next, state.retryAt-mono)
-		}
-		return state, !state.busy && state.retryAt <= mono
-	}
-	dispatchFor := func(tenant string) {
-		all := d.State.Pages(tenant)
-		pages, spent := d.sortOut(all)
-		destinations := d.Client.Destinations(tenant)
-		stillRepeated := d.stillRepeated(pages, now, mono)
-		for _, destination := range destinations {
-			r := route{tenant, destination}
-			state, ok := idle(r)
-			to := d.Client.destinationID(destination)
-			maps.Copy(state.toRepeat, toRepeat[audience{tenant, to}])
-			if !ok {
-				continue
-			}
-			turn, uncommitted := d.followTurn(r, state)
-			next = min(next, d.followMutes(ctx, r, &state.muteSurvey, pages))
-			p := state.planFor(pages, to, now, mono)
-			state.hastenRepeats(p)
-			next = min(next, d.poll(ctx, r, state, p))
-			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
-			for _, at := range state.askAgainAt {
-				if at > mono {
-					next = min(next, at-mono)
-				}
-			}
-			if uncommitted {
-				d.start(ctx, r, state, false, func() error { return d.Log.Commit(ctx, turn) })
-			} else if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
-				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
-			} else if p.wait > 0 {
-				next = min(next, p.wait)
-			}
-		}
-		if state, ok := idle(route{tenant: tenant}); ok {
-			isNeeded := func(page *rulestate.Page) bool { return stillRepeated(page) || d.mayStraggle(tenant, page) }
-			op, lost := d.Client.discardable(pages, destinations, now, isNeeded)
-			op.Pages = append(op.Pages, spent...)
-			if reports := d.dueReports(ctx, tenant, &state.reportTimer, all); len(reports) > 0 {
-				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.Log.Commit(ctx, reports...) })
-			} else if len(op.Pages)+len(op.Settled) > 0 {
-				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, op, lost) })
-			}
-		}
-	}
-	for _, tenant := range d.State.Paging() {
-		if deleting := d.Client.cfg.Deleting; (deleting != nil && deleting(tenant)) || d.Client.isStandby(tenant) {
-			continue
-		}
-		// The Guard reports a crash, and the next round tries again.
-		_ = d.Guard.Run(ctx, crashguard.Work{Kind: "delivery", Tenant: tenant, Name: "plan"}, func(context.Context) error {
-			dispatchFor(tenant)
-			return nil
-		})
-	}
-	for r, state := range d.routes {
-		if !state.inUse && !state.busy {
-			delete(d.routes, r)
-		}
-		state.inUse = false
-	}
-	return next
 }
 
 func (d *Dispatcher) start(ctx context.Context, r route, state *routeState, repeat bool, task func() error) {

@@ -13,8 +13,9 @@ func TestALatePageOutlastsALongGroupIntervalThatIsHidden(t *testing.T) {
 	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
 		return
 	}
-	const lasts = 10 * time.Minute
+	const lasts = 11 * time.Minute
 	a := &questioned{until: time.Hour}
 	a.config = "route: {group_interval: 15m}"
-	assert.GreaterOrEqual(t, lasts+resolvedAfter(t, 30*time.Minute, lasts, a), 15*time.Minute, "it is resolved before its group's turn")
+	shown := lasts + resolvedAfter(t, 5*time.Minute, lasts, a)
+	assert.True(t, shown >= 15*time.Minute || len(a.reports) > 0, "it is resolved before its group's turn")
 }

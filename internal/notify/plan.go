@@ -58,6 +58,8 @@ type plan struct {
 	queued map[string][]*rulestate.Page
 	// unverified are still shown, and no answer has told whether the destination restarted during their turn.
 	unverified []turnUnderWay
+	// cutShort await a report.
+	cutShort []cutShort
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
 }
@@ -92,6 +94,8 @@ type shownTimer struct {
 	// longestTurn takes the place of maxShown if it is longer. turnUnknown says that nothing has told of it.
 	longestTurn time.Duration
 	turnUnknown bool
+	// needsReport is nil for a pager, which judges every spell by its true length. See cut_short.go.
+	needsReport func(*rulestate.Page) bool
 	statusPoll
 	muteSurvey
 }
@@ -101,7 +105,7 @@ type shownTimer struct {
 // After an outage, a page may be over before it is first sent. Resolving it at once would notify nobody,
 // so its resolution is delayed: it stays firing at the destination for as long as it really fired, up to maxShown.
 // The delay is skipped if later pages of the same alert will together be shown for maxShown, so that an alert
-// that flapped for hours is not replayed for hours.
+// that flapped for hours is not replayed for hours. A report lists it instead.
 func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
 	turn := max(maxShown, h.longestTurn)
 	before := h.seen
@@ -125,6 +129,9 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		}
 		if !line.admit(page, taken) {
 			p.queued[string(page.Labels)] = append(p.queued[string(page.Labels)], page)
+			if ahead[string(page.Labels)] >= turn {
+				h.noteCutShort(&p, page, 0)
+			}
 			continue
 		}
 		if page.Listed {
@@ -140,36 +147,51 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 			since = mono
 		}
 		h.seen[page.ID] = since
-		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
-		wholeTurn := h.afterRestart(turn, shown, mono)
-		knownTurn := wholeTurn
-		if h.turnUnknown && page.EndsAt != 0 && page.EndsAt <= delivery.At {
-			wholeTurn += unknownTurnGrace
-		}
-		if shownAtAnswer := shown - (mono - h.shownAt); h.shownTurn == 0 || shownAtAnswer < wholeTurn-checkTimeout {
-			p.unverified = append(p.unverified, turnUnderWay{page, wholeTurn - shown})
-		}
-		if h.failed {
-			knownTurn = wholeTurn
-		}
-		left, surelyLeft := leastShown(page, wholeTurn)-shown, leastShown(page, knownTurn)-shown-reckoningSlack
-		if ahead[string(page.Labels)] >= turn {
-			left, surelyLeft = 0, 0
-		}
-		switch left = max(left, h.keptFor(page.ID, mono)); {
-		case page.EndsAt == 0:
-			p.repeats = append(p.repeats, page)
-		case left <= 0:
-			p.resolved = append(p.resolved, page)
-		default:
-			p.lingering = append(p.lingering, page)
-			p.wait = min(cmp.Or(p.wait, left), left)
-			if surelyLeft > 0 || h.unheardAt[page.ID] != 0 {
-				p.owed = append(p.owed, page)
-			}
-		}
+		h.planShown(&p, page, delivery, showing{max(mono-since, time.Duration(now-delivery.At)*time.Millisecond), ahead[string(page.Labels)], turn}, mono)
 	}
 	return p
+}
+
+// A showing is for how long a destination has had a page, for how long it will have the alert's later pages, and its turn.
+type showing struct{ shown, ahead, turn time.Duration }
+
+// planShown adds to a plan a page that the destination has as firing.
+func (h *shownTimer) planShown(p *plan, page *rulestate.Page, delivery rulestate.Delivery, s showing, mono time.Duration) {
+	wholeTurn := h.afterRestart(s.turn, s.shown, mono)
+	knownTurn := wholeTurn
+	if h.turnUnknown && page.EndsAt != 0 && page.EndsAt <= delivery.At {
+		wholeTurn += unknownTurnGrace
+	}
+	if shownAtAnswer := s.shown - (mono - h.shownAt); h.shownTurn == 0 || shownAtAnswer < wholeTurn-checkTimeout {
+		p.unverified = append(p.unverified, turnUnderWay{page, wholeTurn - s.shown})
+	}
+	if h.failed {
+		knownTurn = wholeTurn
+	}
+	left := max(leastShown(page, wholeTurn), shownFor(page)) - s.shown
+	surelyLeft := max(leastShown(page, knownTurn), shownFor(page)) - s.shown - reckoningSlack
+	awaitsReport := false
+	if s.ahead >= s.turn {
+		awaitsReport = surelyLeft > 0 && h.noteCutShort(p, page, 0)
+		left, surelyLeft = 0, 0
+	} else if needs := h.hiddenTurn(page, s.shown); needs > 0 && left <= 0 {
+		awaitsReport = h.noteCutShort(p, page, needs)
+	}
+	if awaitsReport {
+		left = time.Second
+	}
+	switch left = max(left, h.keptFor(page.ID, mono)); {
+	case page.EndsAt == 0:
+		p.repeats = append(p.repeats, page)
+	case left <= 0:
+		p.resolved = append(p.resolved, page)
+	default:
+		p.lingering = append(p.lingering, page)
+		p.wait = min(cmp.Or(p.wait, left), left)
+		if surelyLeft > 0 || h.unheardAt[page.ID] != 0 {
+			p.owed = append(p.owed, page)
+		}
+	}
 }
 
 // afterRestart returns for how long in all a page must be shown to have a turn. A destination that has restarted since it took

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -23,6 +24,8 @@ type recorder struct {
 
 	mu               sync.Mutex
 	firing, resolved []time.Duration
+	// reports has when each report was first sent as firing, and then as resolved.
+	reports map[string][2]time.Duration
 }
 
 // destinations gains one more when the alert has resolved, which must not be paged for it.
@@ -44,13 +47,27 @@ func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, a := range alerts {
-		if a.EndsAt.After(time.Now()) {
+		if a.Labels["report"] != "" {
+			r.noteReport(a)
+		} else if a.EndsAt.After(time.Now()) {
 			r.firing = append(r.firing, time.Since(r.began))
 		} else {
 			r.resolved = append(r.resolved, time.Since(r.began))
 		}
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+}
+
+func (r *recorder) noteReport(a postable) {
+	times, i := r.reports[a.Annotations["spells"]], 1
+	if a.EndsAt.After(time.Now()) {
+		i = 0
+	}
+	times[i] = cmp.Or(times[i], time.Since(r.began)+1)
+	if r.reports == nil {
+		r.reports = map[string][2]time.Duration{}
+	}
+	r.reports[a.Annotations["spells"]] = times
 }
 
 func TestAlertsAreRepeatedAMinuteApartAndResolutionsForAQuarterOfAnHour(t *testing.T) {

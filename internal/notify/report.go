@@ -111,6 +111,16 @@ func (d *Dispatcher) dueReports(ctx context.Context, tenant string, t *reportTim
 	if (wouldGrow || !routesKnown) && waited < longestUnreported && bytes < maxUnreportedBytes {
 		return nil
 	}
+	for _, report := range d.reportsOf(ctx, tenant, routes, due, causeOf) {
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// reportsOf returns a report for each cause and each set of rule labels among some pages.
+func (d *Dispatcher) reportsOf(
+	ctx context.Context, tenant string, routes outsideRoutes, due []*rulestate.Page, causeOf func(*rulestate.Page) rulestate.Cause,
+) (reports []rulestate.Report) {
 	type kind struct {
 		cause       rulestate.Cause
 		route, name string
@@ -119,7 +129,7 @@ func (d *Dispatcher) dueReports(ctx context.Context, tenant string, t *reportTim
 	listed := map[kind][]*rulestate.Page{}
 	for _, page := range due {
 		k := kind{causeOf(page), string(d.Route(page)), reportKinds[causeOf(page)].name}
-		if isEarlierBreach(page) && routes.wouldMissReport(ctx, page.Labels, d.Client.externalLabels(tenant)) {
+		if k.cause == rulestate.Late && routes.wouldMissReport(ctx, page.Labels, d.Client.externalLabels(tenant)) {
 			k.name = string(page.Labels.Get(labels.AlertName))
 		}
 		if listed[k] = append(listed[k], page); len(listed[k]) == 1 {

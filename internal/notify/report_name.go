@@ -26,6 +26,10 @@ func (d *Dispatcher) routesForReport(ctx context.Context, tenant string, t *repo
 	if !slices.ContainsFunc(pages, isEarlierBreach) {
 		return nil, true
 	}
+	return d.routesInBackground(ctx, tenant, t)
+}
+
+func (d *Dispatcher) routesInBackground(ctx context.Context, tenant string, t *reportTimer) (_ outsideRoutes, known bool) {
 	if t.routes == nil {
 		result := &atomic.Pointer[outsideRoutes]{}
 		t.routes = result

@@ -2,21 +2,20 @@
 
 Area: Rules and the pager
 
-Harm: Lost pages
+## How it showed
 
-Cause: Late notifications
+A second reader of [W23](w23-a-long-group-interval-outside.md) saw that its two histories do not cover this case. The scenario `flapping` in `internal/ruler` asserted it.
 
-**This bug is open.** It is the part of [W23](w23-a-long-group-interval-outside.md) that has a fix.
+## The cause
 
-## Known issue
+Each late spell is left firing for as long as it lasted. To replay them all would hold up the alert's next punctual page, so a spell with over five minutes of later ones behind it is resolved at once.
 
-If an alert flapped during a long hold, only its last 5 to 10 minutes of firing are sent afterwards, and its earlier firings page nobody. No test shows it yet.
+## The fix
 
-## The fix that is left to build
+Such spells are listed in one `TidemarkEarlierBreach`, with the alert's labels, before the first of them is resolved. The report waits for the group to catch up, for a minute at most, so that it has them all.
 
-The ruler knows every spell, so there are no two histories. To replay them all would hold up the alert's next punctual page, which is why they are passed over. One report can list them, as `TidemarkEarlierBreach` lists the spells that late points reveal.
+The spells are still sent and resolved, so nothing is settled and no format changes. A tenant's own pager gets no report, since it judges each spell by its true length and its mutes. Nor is a spell listed that another destination took on time.
 
-The scenario `flapping` in `internal/ruler` asserts what happens today. The alert does page, for its last spells, and `ALERTS` has all of them.
+## The test
 
-Nothing of this is built. One entry could open such a report and settle the spells that it lists, as `Report` and `Discard` do today, so it needs no new format. But a pager judges mutes by those very spells, so they may be settled only
-for a tenant without one. And the dispatcher passes over each spell as the group catches up, so it would have to hold them until the report has gathered them all.
+`TestEachSpellOfAnAlertThatFlappedThroughAHoldIsShownOrReported`.

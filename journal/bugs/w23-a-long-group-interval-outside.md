@@ -2,17 +2,15 @@
 
 Area: Rules and the pager
 
-Fix: none
-
 Harm: Lost pages
 
 Cause: Late notifications
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open,** for what [a report](#a-third-answer) leaves.
 
 ## Known issue
 
-A late breach is never paged if an outside Alertmanager waits over 5 min and hides its status, unless `alertmanager_wait_seconds` is set.
+A late breach can miss an outside Alertmanager that waits over 5 min and hides its status, if that wait is over two thirds of the breach's length. `alertmanager_wait_seconds` avoids it.
 
 ## As it was closed
 
@@ -109,3 +107,11 @@ An outside test of the fixes to teams' controls read the two histories. Agreed w
 Second reader, 2027-01-10. **The verdict stands,** for a hidden status. Alertmanager answers 200 to a post whatever its routes do, so the posts show nothing. To refuse such an Alertmanager would lose every page, where today one with the default intervals loses none. `alertmanager_wait_seconds` asks the one who knows.
 
 The flapping alert has no two histories, and is now [U1503](u1503-early-spells-of-a-flapping-alert.md).
+
+## A third answer
+
+The two histories allow only for the alert itself. So it is resolved as before, and a `TidemarkEarlierBreach` with its labels is left firing for as long as the breach lasted, up to six hours. That is true in both histories.
+`TestALateBreachIsReportedForAsLongAsItLastedOnlyIfTheRoutesAreHidden` shows it.
+
+The report comes only if the alert was shown for under two thirds of its length. Every page about a dead host is some 100 s late, and a report for each would be a second page. The marked test now has a breach of 16 minutes that is shown for 11, and a wait of 15.
+A route that goes by the alert's name does not get the report, which is [A31](a31-a-true-alert-near-a-gap-comes.md).

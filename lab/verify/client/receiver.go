@@ -87,6 +87,9 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			}
 			continue
 		}
+		if alert.Labels["alertname"] == "TidemarkEarlierBreach" && alert.Labels["tidemark_resent"] != "" {
+			continue // It lists only pages that are sent too, and are judged as such.
+		}
 		org := req.Header.Get("X-Scope-OrgID")
 		_, byHeader := a.tenants[org]
 		if _, byLabel := a.tenants[alert.Labels["tenant"]]; !byHeader && !byLabel {

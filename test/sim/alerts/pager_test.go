@@ -75,7 +75,8 @@ func (w *world) hear(n notice) {
 		pager.noticed = cmp.Or(pager.noticed, w.Now)
 		return
 	}
-	if p.alert == "TidemarkAlertsDelayed" {
+	// A report that is marked as resent lists only pages that have been sent too, and are judged as such.
+	if p.alert == "TidemarkAlertsDelayed" || (p.alert == "TidemarkEarlierBreach" && n.Labels["tidemark_resent"] != "") {
 		return
 	}
 	var due spell
