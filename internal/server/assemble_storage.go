@@ -84,7 +84,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		Self: n.self.ID, FS: logs, Clock: n.env.clock, Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Gone: n.gone, MakeRoom: n.makeRoom, Reclaimable: n.reclaimable, Copied: n.copied, Reached: n.progress(), Witnesses: n.witnesses,
 		Limits: n.env.logLimits(n.cfg.MemoryBytes), PaceCatchUp: n.scheduler.RunCatchUp, Fullness: n.budget.Fullness,
-		Speed:    n.machine.Speed,
+		Speed: n.machine.Speed, Evidence: n.openEvidence(),
 		Critical: func(g multiraft.Group) bool { return g == catalog.Group },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			if g == catalog.Group {
@@ -103,7 +103,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	n.network.OnEnded(n.host.PeerEnded)
 	catalogReplica.Serve(n.network, n.host)
-	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost, n.noteMembers)
 	n.assembleCompactorAndBackups(blocks, leader)
 	return store, nil
 }
