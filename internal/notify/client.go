@@ -51,6 +51,7 @@ import (
 	"github.com/harborlight/tidemark/internal/outbound"
 	"github.com/harborlight/tidemark/internal/partition/history"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -115,6 +116,8 @@ type Config struct {
 	ExternalLabels func(tenant string) map[string]string
 	// LongestWait, if set, returns a tenant's setting for the longest wait of its Alertmanagers' routes, or 0.
 	LongestWait func(tenant string) time.Duration
+	// ClusterVersion, if set, says which operations may be written to a log.
+	ClusterVersion func() release.Version
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -254,6 +257,10 @@ func (c *Client) Generation(tenant string) (_ uint64, exists bool) {
 		return 0, false
 	}
 	return c.cfg.Generation(tenant)
+}
+
+func (c *Client) writesV11() bool {
+	return c.cfg.ClusterVersion != nil && c.cfg.ClusterVersion().WritesV11()
 }
 
 func (c *Client) isStandby(tenant string) bool { return c.cfg.Standby != nil && c.cfg.Standby(tenant) }

@@ -190,6 +190,9 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	if err := d.copyMissed(ctx, r, &state.muteSurvey, p.resolved); err != nil {
 		return err
 	}
+	if err := d.keepQuiet(ctx, r, state, p, confirmed); err != nil {
+		return err
+	}
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()

@@ -19,7 +19,7 @@ import (
 
 // An outside Alertmanager mutes by the present. So it may swallow a page that would have got through on time: by a later silence or
 // time interval, or by a source of inhibition that is only left firing. While pages or rules are late, a survey in the
-// background finds such pages. Each is left firing until its mute is over and it has had a turn. No page waits for a survey.
+// background finds such pages. Each is left firing until its mute is over and it has had a turn. No punctual page waits for a survey.
 //
 // A survey works out a time: when the page will have had its turn. It does so from the silences, expired ones included, so a new
 // leader comes to the same time. A survey that fails changes nothing.
@@ -47,7 +47,7 @@ type Showing struct {
 	// SentAt is when any destination first took it, if this one has it as firing, and otherwise 0.
 	SentAt int64 `json:"sent_at,omitempty"`
 
-	resolved bool
+	resolved, ofRule bool
 	// missedAt is set if the page is a copy, and unsent if the destination has yet to take that.
 	missedAt int64
 	unsent   bool
@@ -62,7 +62,7 @@ func (d *Dispatcher) Showings(tenant string, to uint64) (all []Showing) {
 		if until := d.FiresUntil(page); page.EndsAt == 0 && pagerstate.IsLate(s.Spell, until, d.latestTime()) {
 			s.Spell.EndsAt, s.Awaited = max(until, page.StartsAt+1), true
 		}
-		s.missedAt, s.unsent = missedAt(page), isUnsentCopy(page, to)
+		s.missedAt, s.unsent, s.ofRule = missedAt(page), isUnsentCopy(page, to), page.Rule != rulestate.RuleID{}
 		delivery, taken := page.Delivery(to)
 		if s.resolved = delivery.Resolved || page.Settled; taken && !s.resolved {
 			s.SentAt = page.Deliveries[0].At
@@ -85,6 +85,9 @@ type muteSurvey struct {
 	keepUntil map[uint64]time.Duration
 	// lateEnds has, for each page whose end is late, until when its resolution waits for a survey that knows of that end.
 	lateEnds map[uint64]time.Duration
+	// lateStarts is the same for the first sending of a late page, and quiet has the last survey's word. See quiet.go.
+	lateStarts map[uint64]time.Duration
+	quiet      map[uint64]quiet
 	// missedAt has the pages that a muted route has yet to hear, and released the copies that may be sent. See resend.go.
 	missedAt map[uint64]int64
 	released map[uint64]bool
@@ -95,6 +98,7 @@ type finding struct {
 	keepUntil                          time.Duration
 	unheardAt, missedAt                int64
 	inhibits, awaited, ended, released bool
+	quiet                              quiet
 }
 
 // surveyAfresh has the late resolutions wait for a new survey. It follows a failed post, since the destination may come back
@@ -111,11 +115,14 @@ func (s *muteSurvey) takeFindings(mono time.Duration) {
 	var findings map[uint64]finding
 	select {
 	case findings = <-s.surveying:
-		s.surveying, s.blind = nil, findings == nil
+		s.surveying, s.blind, s.quiet = nil, findings == nil, map[uint64]quiet{}
 	default:
 	}
 	for page, f := range findings {
-		s.missedAt[page], s.released[page] = f.missedAt, f.released
+		s.missedAt[page], s.released[page], s.quiet[page] = f.missedAt, f.released, f.quiet
+		if s.lateStarts[page] > mono {
+			s.lateStarts[page] = mono
+		}
 		if !f.inhibits || s.unheardAt[page] != 0 {
 			s.keepUntil[page], s.unheardAt[page] = f.keepUntil, f.unheardAt
 		}
@@ -143,13 +150,14 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 	isGone := func(page uint64) bool { return d.State.Page(r.tenant, page) == nil }
 	maps.DeleteFunc(s.missedAt, func(page uint64, at int64) bool { return at == 0 || isGone(page) })
 	maps.DeleteFunc(s.released, func(page uint64, released bool) bool { return !released || isGone(page) })
-	before, shown := s.lateEnds, false
-	s.lateEnds = map[uint64]time.Duration{}
+	before, waited, shown := s.lateEnds, s.lateStarts, false
+	s.lateEnds, s.lateStarts = map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	for _, page := range pages {
-		if isUnsentCopy(page, to) {
+		delivery, taken := page.Delivery(to)
+		if isUnsentCopy(page, to) || (!taken && d.followUnsent(r.tenant, s, page, waited)) {
 			shown, s.surveyUntil = true, mono+maxShown
 		}
-		if delivery, taken := page.Delivery(to); !taken || delivery.Resolved {
+		if !taken || delivery.Resolved {
 			continue
 		}
 		shown = true
@@ -248,6 +256,9 @@ func (d *Dispatcher) findMuted(ctx context.Context, r route, unheardAt map[uint6
 	for i, a := range state.Alerts {
 		standing, judged := standings[a]
 		f := m.findingOf(showings[i], standing, wanted[a], now, mono)
+		if f.quiet = quietOf(showings[i], standing, now); f.quiet == withdraw && d.Client.writesV11() {
+			f.quiet = notQuiet
+		}
 		// Without the other partitions' sources, a survey can show that a page must be kept, but not that it may go.
 		if judged && (!partial || f.unheardAt == now || (f.keepUntil > mono && wanted[a] == 0)) {
 			findings[showings[i].Spell.Page] = f

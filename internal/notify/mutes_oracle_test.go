@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/alertmanager/alert"
 	amnotify "github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/provider/mem"
 	"github.com/prometheus/alertmanager/silence/silencepb"
 	prommodel "github.com/prometheus/common/model"
 	"github.com/stretchr/testify/assert"
@@ -146,17 +147,22 @@ func (l *audienceLog) Notify(ctx context.Context, alerts ...*alert.Alert) amnoti
 	return amnotify.Success()
 }
 
+func (h muteHistory) startAlertmanager(t *testing.T, log *audienceLog) *mem.Alerts {
+	alerts, silences := amtest.Start(t, h.config, log)
+	for host, s := range h.silences {
+		require.NoError(t, silences.Set(t.Context(), &silencepb.Silence{
+			MatcherSets: []*silencepb.MatcherSet{{Matchers: []*silencepb.Matcher{{Name: "host", Pattern: host}}}},
+			StartsAt:    timestamppb.New(time.Now().Add(s.from)), EndsAt: timestamppb.New(time.Now().Add(s.to)),
+		}))
+	}
+	return alerts
+}
+
 func (h muteHistory) onAlertmanager(t *testing.T) []string {
 	log := &audienceLog{paged: map[string]bool{}}
 	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
-		alerts, silences := amtest.Start(t, h.config, log)
-		for host, s := range h.silences {
-			require.NoError(t, silences.Set(t.Context(), &silencepb.Silence{
-				MatcherSets: []*silencepb.MatcherSet{{Matchers: []*silencepb.Matcher{{Name: "host", Pattern: host}}}},
-				StartsAt:    timestamppb.New(began.Add(s.from)), EndsAt: timestamppb.New(began.Add(s.to)),
-			}))
-		}
+		alerts := h.startAlertmanager(t, log)
 		for a, spells := range h.spells {
 			// A warning lies just within its slots, and its inhibitor around it, so that no flush falls between edges that coincide.
 			inset := map[string]time.Duration{"Crit": time.Millisecond, "Warn": 100 * time.Millisecond}[a.name]
@@ -185,7 +191,7 @@ func (h muteHistory) onPager(t *testing.T) []string {
 		}
 		var states []*rulestate.State
 		for i, g := range h.groups {
-			states = append(states, h.startGroup(t, p, model.Partition(i), g))
+			states = append(states, h.startGroup(t, Config{TenantURLs: func(string) []string { return nil }, Pagers: p}, model.Partition(i), g))
 		}
 		firesUntil := func(spells []*pagerstate.Spell) []int64 {
 			return codec.Convert(spells, func(s *pagerstate.Spell) int64 {
@@ -216,13 +222,15 @@ func (h muteHistory) onPager(t *testing.T) []string {
 }
 
 // startGroup commits a group's windows as they come due, in a partition of its own with a real Dispatcher.
-func (h muteHistory) startGroup(t *testing.T, p *realPager, partition model.Partition, g historyGroup) *rulestate.State {
+func (h muteHistory) startGroup(t *testing.T, destinations Config, partition model.Partition, g historyGroup) *rulestate.State {
 	began, log := time.Now(), &recorder{state: rulestate.New()}
 	at := func(d time.Duration) int64 { return began.Add(d).UnixMilli() }
 	d := NewDispatcher(DispatcherConfig{
-		Client: NewClient(Config{TenantURLs: func(string) []string { return nil }, Pagers: p}), State: log.state, Log: log, Partition: partition,
+		Client: NewClient(destinations), State: log.state, Log: log, Partition: partition,
 		Clock: clock.System(), Now: func() int64 { return time.Now().UnixMilli() }, Logger: slog.New(slog.DiscardHandler),
 		Expr: func(rulestate.RuleID) string { return "" }, Lateness: func(string) time.Duration { return h.lateness },
+		OtherShowings: func(context.Context, string, uint64) ([]Showing, error) { return nil, nil },
+		FiresUntil:    func(page *rulestate.Page) int64 { return cmp.Or(page.EndsAt, log.state.Group(1).Next) },
 	})
 	_ = log.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: at(0), Next: at(0), Delay: g.offset.Milliseconds(), Rules: []rulestate.RuleKey{1}})
 	go d.Run(t.Context())

@@ -58,6 +58,9 @@ type plan struct {
 	queued map[string][]*rulestate.Page
 	// unverified are still shown, and no answer has told whether the destination restarted during their turn.
 	unverified []turnUnderWay
+	// dropped and withdrawn were muted throughout.
+	dropped   []uint64
+	withdrawn []*rulestate.Page
 	// cutShort await a report.
 	cutShort []cutShort
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
@@ -139,7 +142,11 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 			continue
 		}
 		if !taken {
-			p.firing = append(p.firing, page)
+			h.planUnsent(&p, page, mono)
+			continue
+		}
+		if h.quiet[page.ID] == withdraw {
+			p.withdrawn = append(p.withdrawn, page)
 			continue
 		}
 		since, ok := before[page.ID]
@@ -171,7 +178,9 @@ func (h *shownTimer) planShown(p *plan, page *rulestate.Page, delivery rulestate
 	left := max(leastShown(page, wholeTurn), shownFor(page)) - s.shown
 	surelyLeft := max(leastShown(page, knownTurn), shownFor(page)) - s.shown - reckoningSlack
 	awaitsReport := false
-	if s.ahead >= s.turn {
+	if h.quiet[page.ID] == resolveAtOnce {
+		left, surelyLeft = 0, 0
+	} else if s.ahead >= s.turn {
 		awaitsReport = surelyLeft > 0 && h.noteCutShort(p, page, 0)
 		left, surelyLeft = 0, 0
 	} else if needs := h.hiddenTurn(page, s.shown); needs > 0 && left <= 0 {

@@ -107,7 +107,7 @@ func (w *round) dispatchTo(ctx context.Context, r route, pages []*rulestate.Page
 	}
 	if uncommitted {
 		w.start(ctx, r, state, false, func() error { return w.Log.Commit(ctx, turn) })
-	} else if repeat || len(state.batchesToTry(w.news(r, state, p), w.mono)) > 0 {
+	} else if repeat || len(p.dropped)+len(p.withdrawn) > 0 || len(state.batchesToTry(w.news(r, state, p), w.mono)) > 0 {
 		w.start(ctx, r, state, repeat, func() error { return w.deliver(ctx, r, state, repeat) })
 	} else if p.wait > 0 {
 		w.next = min(w.next, p.wait)

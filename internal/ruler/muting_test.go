@@ -91,8 +91,8 @@ func TestAnAlertIsMutedByTheTimeOfItsData(t *testing.T) {
 	}
 }
 
-// changedByACut are the mutings in which a mute begins or ends at an outside Alertmanager before it hears of the alert's end.
-var changedByACut = []string{"it ends before a silence", "it ends in a silence", "its inhibitor came and went", "it ends before its inhibitor"}
+// changedByACut are the mutings in which a mute begins at an outside Alertmanager before it hears of the alert's end.
+var changedByACut = []string{"it ends before a silence"}
 
 func TestAnOutsideAlertmanagerSwallowsNoPageForBeingLate(t *testing.T) {
 	for name, c := range mutings() {
@@ -103,22 +103,22 @@ func TestAnOutsideAlertmanagerSwallowsNoPageForBeingLate(t *testing.T) {
 	}
 }
 
-func TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted(t *testing.T) {
+func TestAnOutsideAlertmanagerDoesNotPageARouteThatWasMutedForALateAlert(t *testing.T) {
 	if knownbug.Open(t, "T710", "the receiver has heard something else") {
 		return
 	}
-	for _, name := range []string{"it ends in a silence", "it ends before its inhibitor"} {
-		mutings()[name].play(t, (*world).startAlertmanager, true)
-	}
+	// The route without a mute hears of the alert, so it can be neither withdrawn nor kept from the other.
+	c := mutings()["it ends in a silence"]
+	c.silence, c.interval, c.want = [2]int{}, [2]int{0, 180}, []string{"b: Warn fires"}
+	c.route = "receiver: b, continue: true}, {mute_time_intervals: [x]"
+	c.play(t, (*world).startAlertmanager, true)
 }
 
-func TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatIsOver(t *testing.T) {
+func TestAnOutsideAlertmanagerPassesOnAResolutionThatComesLateIntoASilence(t *testing.T) {
 	if knownbug.Open(t, "U1501", "the receiver has heard something else") {
 		return
 	}
-	for _, name := range []string{"its inhibitor came and went", "it ends before a silence"} {
-		mutings()[name].play(t, (*world).startAlertmanager, true)
-	}
+	mutings()["it ends before a silence"].play(t, (*world).startAlertmanager, true)
 }
 
 func TestAnAlertDoesNotPageWhileWhatInhibitsItIsLate(t *testing.T) {

@@ -26,10 +26,11 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: n.time, Logger: n.cfg.Logger,
-		History:    n.history,
-		TenantURLs: n.catalog.AlertmanagerURLs,
-		Standby:    n.catalog.IsStandby,
-		Deleting:   func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
+		History:        n.history,
+		ClusterVersion: n.clusterVersion,
+		TenantURLs:     n.catalog.AlertmanagerURLs,
+		Standby:        n.catalog.IsStandby,
+		Deleting:       func(id string) bool { return n.catalog.PendingDeletion(id) != 0 },
 		Generation: func(id string) (uint64, bool) {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Generation, true

@@ -2,17 +2,15 @@
 
 Area: Rules and the pager
 
-Fix: none
-
 Harm: False pages
 
 Cause: Late notifications
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
+**This bug is open,** for what [keeping such pages back](../late-pages-that-were-muted.md) leaves. It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
 
 ## Known issue
 
-An alert pages at an outside Alertmanager if its silence, time interval or inhibition ends while the alert's end is still awaited. On time it would have ended in the mute. A tenant's own pager does not have this fault.
+A late alert can page at an outside Alertmanager after a mute in which it would have ended on time. That takes a mute on only some of its routes, an alert that inhibits another, or an Alertmanager that hides its status or its silences. A tenant's own pager does not have this fault.
 
 ## The cause
 
@@ -33,7 +31,7 @@ They do not cover a page that is over before it is sent. That part could be fixe
 
 ## The test
 
-`TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatWasMuted` in `internal/ruler` is marked as expected to fail.
+`TestAnOutsideAlertmanagerDoesNotPageARouteThatWasMutedForALateAlert` in `internal/ruler` is marked as expected to fail.
 
 ## The second reader's verdict
 
@@ -44,3 +42,8 @@ An outside test of the fixes to teams' controls read the two histories. Agreed f
 Second reader, 2027-01-10. **The verdict stands** for an alert whose end is awaited. To mute it Tidemark would have to write a silence into another team's Alertmanager, and that would hold the due page of the second history.
 
 The page that is over before it is sent, and the late resolution, have fixes. They are now [U1501](u1501-a-late-page-that-was-muted-throughout.md), and the marked test here keeps only the awaited cases.
+
+## What has been fixed since
+
+The verdict took the page of the second history as due at 200. But a page may be delayed, and the tenant's own pager waits there too. An alert that was muted on all its routes, and that nobody has heard of, is now [withdrawn before the mute ends](../late-pages-that-were-muted.md), and sent again if it proves to have gone on.
+The two histories that were marked are now played by `TestAnOutsideAlertmanagerSwallowsNoPageForBeingLate`.

@@ -2,17 +2,13 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Late notifications
-
-**This bug is open.** It is the part of [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) that has a fix.
+**This bug is open** for the resolution. The page is [no longer sent](../late-pages-that-were-muted.md), within the limits that T710 names. It is the part of [T710](t710-an-outside-alertmanager-mutes-by-the-present.md) that has a fix.
 
 ## Known issue
 
-A late alert that is already over when it is sent pages at an outside Alertmanager, though a mute that has ended covered all of it. A resolution that arrives late into a silence is not passed on. A tenant's own pager has neither fault.
+An outside Alertmanager does not pass on a resolution that arrives late into a silence. A tenant's own pager does.
 
-## The fix that is left to build
+## The fixes as they were planned
 
 Before it sends a page that is over, the dispatcher knows its start and its end. Where Alertmanager shows its configuration and its expired silences, those say whether every route was muted throughout. Such a page can be listed in a report, and not sent. If the silences cannot be read, it is sent as today.
 
@@ -22,10 +18,10 @@ Both are by reasoning.
 
 ## What a reading of the dispatcher adds
 
-Nothing of this is built or run. A page that is over would have to wait for a survey before it is first sent, and the alert's next page waits behind it. So the wait must end at once if such a page is queued.
+Only the first has been built. A page that is over would have to wait for a survey before it is first sent, and the alert's next page waits behind it. So the wait must end at once if such a page is queued.
 `Standing.Turn` of 0 is not enough to drop a page, since that is also so for one that was shorter than `group_wait`. Alertmanager shows only its present configuration, so an edit since the alert's time would lose a true page. That is why the page must be listed.
 A resolution that is put off leaves the alert firing when the silence ends, so it pages again if `repeat_interval` has passed. It may be put off only for a shorter silence.
 
 ## The test
 
-`TestAnOutsideAlertmanagerDoesNotPageForALateAlertThatIsOver` in `internal/ruler` is marked as expected to fail.
+`TestAnOutsideAlertmanagerPagesForALateAlertUnlessThatWasSilencedThroughout` and `TestAnOutsideAlertmanagerSwallowsNoPageForBeingLate` show the page. `TestAnOutsideAlertmanagerPassesOnAResolutionThatComesLateIntoASilence` in `internal/ruler` is marked as expected to fail.

@@ -89,7 +89,9 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect, FormerGaps: m.FormerGaps}
 	case *rulestatepb.Op_Deliver:
 		m := op.Deliver
-		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved, Checked: m.Checked, Unchecked: m.Unchecked}
+		return Deliver{
+			Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved, Checked: m.Checked, Unchecked: m.Unchecked, Withdrawn: m.Withdrawn,
+		}
 	case *rulestatepb.Op_Discard:
 		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages, Settled: op.Discard.Settled}
 	}
@@ -149,7 +151,7 @@ func (r Remove) toProto() *rulestatepb.Op {
 
 func (d Deliver) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Deliver{Deliver: &rulestatepb.Deliver{
-		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved, Checked: d.Checked, Unchecked: d.Unchecked,
+		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved, Checked: d.Checked, Unchecked: d.Unchecked, Withdrawn: d.Withdrawn,
 	}}}
 }
 

@@ -195,6 +195,8 @@ type Deliver struct {
 	Firing, Resolved []uint64
 	// Checked sets Delivery.Checked, and Unchecked takes it back.
 	Checked, Unchecked []uint64
+	// Withdrawn pages count as never sent there.
+	Withdrawn []uint64
 }
 
 func (d Deliver) apply(s *State) bool {
@@ -214,6 +216,11 @@ func (d Deliver) apply(s *State) bool {
 			for i, r := range p.Deliveries {
 				p.Deliveries[i].Resolved = r.Resolved || (r.To == d.To && p.EndsAt != 0)
 			}
+		})
+	}
+	for _, id := range d.Withdrawn {
+		s.outbox.edit(d.Tenant, id, func(p *Page) {
+			p.Deliveries = slices.DeleteFunc(slices.Clone(p.Deliveries), func(r Delivery) bool { return r.To == d.To && !r.Resolved })
 		})
 	}
 	d.setChecked(s, d.Checked, true)

@@ -38,6 +38,14 @@ func (list spans) overlap(other span) bool {
 	return i < len(list) && list[i].from < other.to
 }
 
+// endOf returns the end of the span that has a time, or else that time.
+func (list spans) endOf(at int64) int64 {
+	if i := slices.IndexFunc(list, func(s span) bool { return s.from <= at && at < s.to }); i >= 0 {
+		return list[i].to
+	}
+	return at
+}
+
 // onTime returns when one of an alert's spells would have been there.
 func (v *View) onTime(a *Alert, s *pagerstate.Spell) span { return v.putOffBy(pagerstate.Lag(s), a, s) }
 

@@ -22,7 +22,15 @@ type Standing struct {
 	MissedUntil int64
 	// Inhibits says that it matches the source of an inhibition rule.
 	Inhibits bool
+	// MutedThroughout says that every route was muted for all of its spell, by the time of the data, and that no other alert
+	// of the state needs it as a source.
+	MutedThroughout bool
+	// StaysMuted says that every route will still be silenced in muteEndsSoon.
+	StaysMuted bool
 }
+
+// muteEndsSoon leaves time for a few surveys.
+const muteEndsSoon = 20 * time.Second
 
 // Standings judges some alerts of a state that stands for an outside Alertmanager's. Each alert is one page, with one spell.
 // unheardAt has those alerts, each with the last time at which it was found muted and unheard, or 0. The state cannot
@@ -35,7 +43,7 @@ func (p *Planner) Standings(
 		return nil, err
 	}
 	v.byArrival = true
-	all := map[*pagerstate.Alert]Standing{}
+	all, targets := map[*pagerstate.Alert]Standing{}, v.targets(ctx)
 	for _, g := range v.Groups {
 		for _, a := range g.Alerts {
 			since, wanted := unheardAt[a.Alert]
@@ -44,7 +52,7 @@ func (p *Planner) Standings(
 			}
 			s, seen := all[a.Alert]
 			if !seen {
-				s = Standing{MutedUntil: unended, Inhibits: a.sourceOf != ruleSet{}}
+				s = Standing{MutedUntil: unended, Inhibits: a.sourceOf != ruleSet{}, MutedThroughout: !v.inhibitsAny(ctx, a, targets), StaysMuted: true}
 			}
 			page := outsidePage{v.pastOf(ctx, g, a, a.Spells[0].StartsAt), a}
 			until := page.mutedUntil(ctx, since)
@@ -52,11 +60,35 @@ func (p *Planner) Standings(
 				s.Turn = max(s.Turn, g.Route.GroupWait, g.Route.GroupInterval)
 				s.MissedUntil = max(s.MissedUntil, until)
 			}
+			s.MutedThroughout = s.MutedThroughout && page.wasMutedThroughout()
+			s.StaysMuted = s.StaysMuted && page.silencedAt(now+muteEndsSoon.Milliseconds())
 			s.MutedUntil = min(s.MutedUntil, until)
 			all[a.Alert] = s
 		}
 	}
 	return all, ctx.Err()
+}
+
+// targets returns the keys of the sources that would inhibit some alert.
+func (v *View) targets(ctx context.Context) map[sourceKey]bool {
+	keys := map[sourceKey]bool{}
+	for _, a := range v.Alerts {
+		for rule := range v.planner.config.Inhibits {
+			if a.targetOf.has(rule) {
+				keys[v.sourceKey(ctx, rule, a)] = true
+			}
+		}
+	}
+	return keys
+}
+
+func (v *View) inhibitsAny(ctx context.Context, a *Alert, targets map[sourceKey]bool) bool {
+	for rule := range v.planner.config.Inhibits {
+		if a.sourceOf.has(rule) && targets[v.sourceKey(ctx, rule, a)] {
+			return true
+		}
+	}
+	return false
 }
 
 // An outsidePage is one page on one route of an outside Alertmanager.
@@ -68,6 +100,30 @@ type outsidePage struct {
 // waited is the end of group_wait, which Alertmanager counts from an alert's start.
 func (p outsidePage) waited() int64 {
 	return p.alert.Spells[0].StartsAt + p.group.Route.GroupWait.Milliseconds()
+}
+
+// wasMutedThroughout leaves out no moment, since the answer may keep a page from everybody. It is false for a spell without an end.
+func (p outsidePage) wasMutedThroughout() bool {
+	const minute, week = int64(time.Minute / time.Millisecond), int64(7 * 24 * time.Hour / time.Millisecond)
+	spell := p.alert.Spells[0]
+	if spell.EndsAt == 0 || spell.EndsAt-spell.StartsAt > week {
+		return false
+	}
+	lag := pagerstate.Lag(spell)
+	for at := spell.StartsAt; at < spell.EndsAt; {
+		next := p.silenced.endOf(at)
+		for _, in := range p.inhibitions {
+			next = max(next, in.fired.endOf(at+lag)-lag)
+		}
+		if next == at && p.silencedAt(at) { // Time intervals go by whole minutes.
+			next += minute - at%minute
+		}
+		if next == at {
+			return false
+		}
+		at = next
+	}
+	return true
 }
 
 // wasDueBefore reports whether a flush would have told of the page before some time, if nothing had been late.
@@ -124,8 +180,8 @@ func (p outsidePage) isLeftOut(ctx context.Context, at int64) bool {
 
 // endOfMute returns the end of what mutes the page at some time, or that time if nothing does.
 func (p outsidePage) endOfMute(ctx context.Context, from int64) int64 {
-	if i := slices.IndexFunc(p.silenced, func(s span) bool { return s.from <= from && from < s.to }); i >= 0 {
-		return p.silenced[i].to
+	if end := p.silenced.endOf(from); end > from {
+		return end
 	}
 	last := max(from, p.now)
 	for _, at := range append(slices.Collect(flushes(from, p.group.Route.GroupInterval.Milliseconds(), span{from, last})), last) {

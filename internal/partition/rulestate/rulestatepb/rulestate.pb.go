@@ -1912,8 +1912,10 @@ type Deliver struct {
 	Firing   []uint64               `protobuf:"varint,4,rep,packed,name=firing,proto3" json:"firing,omitempty"`
 	Resolved []uint64               `protobuf:"varint,5,rep,packed,name=resolved,proto3" json:"resolved,omitempty"`
 	// From cluster version 8.
-	Checked       []uint64 `protobuf:"varint,6,rep,packed,name=checked,proto3" json:"checked,omitempty"`
-	Unchecked     []uint64 `protobuf:"varint,7,rep,packed,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Checked   []uint64 `protobuf:"varint,6,rep,packed,name=checked,proto3" json:"checked,omitempty"`
+	Unchecked []uint64 `protobuf:"varint,7,rep,packed,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The pages that count as never sent there. From cluster version 12.
+	Withdrawn     []uint64 `protobuf:"varint,20,rep,packed,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1993,6 +1995,13 @@ func (x *Deliver) GetChecked() []uint64 {
 func (x *Deliver) GetUnchecked() []uint64 {
 	if x != nil {
 		return x.Unchecked
+	}
+	return nil
+}
+
+func (x *Deliver) GetWithdrawn() []uint64 {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return nil
 }
@@ -3585,7 +3594,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\acatalog\x18\x02 \x01(\x04R\acatalog\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x1f\n" +
 	"\vformer_gaps\x18\x04 \x01(\bR\n" +
-	"formerGaps\"\xad\x01\n" +
+	"formerGaps\"\xcb\x01\n" +
 	"\aDeliver\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
@@ -3593,7 +3602,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06firing\x18\x04 \x03(\x04R\x06firing\x12\x1a\n" +
 	"\bresolved\x18\x05 \x03(\x04R\bresolved\x12\x18\n" +
 	"\achecked\x18\x06 \x03(\x04R\achecked\x12\x1c\n" +
-	"\tunchecked\x18\a \x03(\x04R\tunchecked\";\n" +
+	"\tunchecked\x18\a \x03(\x04R\tunchecked\x12\x1c\n" +
+	"\twithdrawn\x18\x14 \x03(\x04R\twithdrawn\";\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\fR\bexternal\"W\n" +
