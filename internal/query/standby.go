@@ -43,7 +43,7 @@ func (r *read) noteUncopied(task *scan.Task) {
 	isBeyond := task.MaxT > copied.Through || copied.AsOf == 0
 	switch {
 	case r.tenant != nil && !r.tenant.Region.Standby:
-		r.noteGap(task, copied, isBeyond)
+		r.noteGap(copied, isBeyond)
 	case r.tenant == nil && !r.cfg.Copies.IsStandby(r.id):
 		if at := r.cfg.Copies.UnseenUntil(); at != 0 {
 			r.uncopied = fmt.Sprintf("incomplete: this cluster was promoted at %s, and the old one may have a tenant of this name that was never copied; "+
@@ -65,17 +65,14 @@ func (r *read) noteCopiedWatermark() {
 	}
 }
 
-// noteGap is for a promoted tenant. The old cluster may have taken points until the senders had come over.
-func (r *read) noteGap(task *scan.Task, copied tenant.Copied, isBeyond bool) {
+// noteGap is for a promoted tenant. The old cluster may take points for as long as it has not yielded, since some senders may stay with it.
+func (r *read) noteGap(copied tenant.Copied, isBeyond bool) {
 	const ends = "until that cluster is back, or an administrator sets loss_accepted_until=%d"
-	until, _ := r.tenant.AwaitedUntil()
 	at := r.tenant.Region.PromotedAt
-	switch {
-	case task.MinT > until:
-	case isBeyond:
+	if isBeyond {
 		r.uncopied = fmt.Sprintf("incomplete: the tenant was promoted at %s, and may lack points that the old cluster took after %s, "+ends,
 			dateOf(at), dateOf(copied.Through), at/1000)
-	default:
+	} else {
 		r.copyNotice = fmt.Sprintf("the tenant was promoted, and lacks any backfill that the old cluster took after %s, "+ends, dateOf(copied.AsOf), at/1000)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,7 +46,7 @@ func NewFollower(cfg Config) *Follower {
 	auto := promauto.With(cfg.Metrics)
 	f := &Follower{cfg: cfg, transport: outbound.NewTransport()}
 	// Pages are compressed already.
-	f.transport.MaxIdleConnsPerHost, f.transport.DisableCompression = catalog.Shares*(copiesAtOnce+1), true
+	f.transport.MaxIdleConnsPerHost, f.transport.DisableCompression = catalog.Shares*(quickCopies+slowCopies+1), true
 	f.copied = auto.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_standby_copied_points_total", Help: "Points that this node has copied from the cluster that it follows.",
 	})
@@ -58,10 +59,6 @@ func NewFollower(cfg Config) *Follower {
 
 // Run works until ctx ends.
 func (f *Follower) Run(ctx context.Context) error {
-	type run struct {
-		link catalog.Link
-		stop func()
-	}
 	var runs [catalog.Shares]*run
 	defer f.transport.CloseIdleConnections()
 	for isOpen := true; isOpen; {
@@ -69,12 +66,12 @@ func (f *Follower) Run(ctx context.Context) error {
 		link := f.cfg.Catalog.Link()
 		for i, r := range runs {
 			isMine := isOpen && link != nil && f.leads(i)
-			if r != nil && (!isMine || r.link.Cluster != link.Cluster || r.link.URL != link.URL || r.link.Token != link.Token) {
+			if r != nil && (!isMine || r.isOver.Load() || r.peer != link.Cluster) {
 				r.stop()
 				runs[i] = nil
 			}
 			if runs[i] == nil && isMine {
-				runs[i] = &run{*link, f.start(ctx, i, link)}
+				runs[i] = f.start(ctx, i, link)
 			}
 		}
 	}
@@ -86,16 +83,36 @@ func (f *Follower) leads(share int) bool {
 	return ok && r.Status().Leading
 }
 
-func (f *Follower) start(ctx context.Context, number int, link *catalog.Link) (stop func()) {
+// A run is the work on one share. It is over once the catalog has a later catalog.Run, or cluster version 12 needs one.
+type run struct {
+	peer   uint64
+	stop   func()
+	isOver atomic.Bool
+}
+
+func (f *Follower) start(ctx context.Context, number int, link *catalog.Link) *run {
 	ctx, cancel := context.WithCancel(ctx)
-	from := &peer{Follower: f, id: link.Cluster, cluster: f.clientOf(link.URL, link.Token)}
 	var tasks sync.WaitGroup
-	tasks.Go(func() { newShare(from, number).run(ctx) })
-	tasks.Go(func() { from.takeOver(ctx, number) })
-	return func() {
+	r := &run{peer: link.Cluster, stop: func() {
 		cancel()
 		tasks.Wait()
-	}
+	}}
+	tasks.Go(func() {
+		defer r.isOver.Store(true)
+		// This also brings the catalog up to date. An old copy could have a tenant for further than it is.
+		began, err := f.cfg.Catalog.BeginRun(ctx, link.Cluster, number)
+		if err != nil {
+			return
+		}
+		from := &peer{Follower: f, id: link.Cluster, run: began}
+		s := newShare(from, number)
+		tasks.Go(func() { s.copyRounds(ctx) })
+		tasks.Go(func() { s.watchLosses(ctx) })
+		tasks.Go(func() { from.takeOver(ctx, number) })
+		for from.isRunning() && clock.Sleep(ctx, lookEvery) {
+		}
+	})
+	return r
 }
 
 func (f *Follower) clientOf(url, token string) client.Cluster {
@@ -105,9 +122,12 @@ func (f *Follower) clientOf(url, token string) client.Cluster {
 // A peer is the cluster at the other end of the link.
 type peer struct {
 	*Follower
-	id      uint64
-	cluster client.Cluster
+	id uint64
+	// run is nil before cluster version 12.
+	run *catalog.Run
 }
+
+func (p *peer) isRunning() bool { return p.cfg.Catalog.IsRunning(p.run) }
 
 // ask sends a request as JSON, and unpacks the message that answers it.
 func (p *peer) ask(ctx context.Context, path string, patience time.Duration, request, answer any) (parts [][]byte, _ error) {
@@ -115,8 +135,13 @@ func (p *peer) ask(ctx context.Context, path string, patience time.Duration, req
 	if err != nil {
 		return nil, err
 	}
+	// The address and the token may change during a run, which keeps its place in the taps.
+	link := p.cfg.Catalog.Link()
+	if link == nil || link.Cluster != p.id {
+		return nil, errGone
+	}
 	r, err := client.UnlessStalled(ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
-		return p.cluster.Open(ctx, http.MethodPost, path, body)
+		return p.clientOf(link.URL, link.Token).Open(ctx, http.MethodPost, path, body)
 	})
 	if err != nil {
 		return nil, err
@@ -130,7 +155,7 @@ func (p *peer) ask(ctx context.Context, path string, patience time.Duration, req
 }
 
 func (p *peer) change(ctx context.Context, c catalog.RegionChange) error {
-	c.Peer = p.id
+	c.Peer, c.By = p.id, p.run
 	return p.cfg.Catalog.ChangeRegions(ctx, c)
 }
 
@@ -167,7 +192,7 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 	}
 	if f.awaitsOld(r.Tenant, link.Cluster) {
 		link.All = false
-		return true, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+		return true, f.setLink(ctx, link, hello)
 	}
 	names := slices.Sorted(maps.Keys(hello.Tenants))
 	if !link.All {
@@ -187,7 +212,7 @@ func (f *Follower) Follow(ctx context.Context, r FollowRequest) (addressOnly boo
 		return false, refusef("nothing is followed, since both clusters have %s, and here that is no copy of the other; "+
 			"delete it at one of them, or follow other tenants with --tenant", nameSome(both))
 	}
-	return false, c.ChangeRegions(ctx, catalog.RegionChange{Follow: &link})
+	return false, f.setLink(ctx, link, hello)
 }
 
 // awaitsOld reports whether the link is to a cluster from which a tenant, or with an empty name any, is still being taken over.
@@ -198,7 +223,8 @@ func (f *Follower) awaitsOld(id string, old uint64) bool {
 		return false
 	}
 	promoted := f.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return (id == "" || t.ID == id) && wasPromotedFrom(t, old) })
-	return len(promoted) > 0 || (id == "" && link.UnseenUntil != 0)
+	_, isDeleted := link.Deleted[id]
+	return len(promoted) > 0 || isDeleted || (id == "" && (link.UnseenUntil != 0 || len(link.Deleted) > 0))
 }
 
 // hasReplaced reports whether this cluster runs tenants that it took over from another, and does not follow all of that one's.
@@ -262,12 +288,14 @@ func (f *Follower) Promote(ctx context.Context, id string) ([]TenantStatus, erro
 		return nil, refusef("this cluster is no standby; it may have been promoted already, as `tidemark status` shows")
 	}
 	err := c.ChangeRegions(ctx, catalog.RegionChange{Promote: &catalog.Promote{Tenant: id, At: f.cfg.Clock.Now().UnixMilli()}})
-	promoted := []TenantStatus{}
+	promoted, tenants := []TenantStatus{}, []*tenant.Tenant(nil)
 	for _, was := range standbys {
 		if t, ok := c.Tenant(was.ID); ok {
-			promoted = append(promoted, f.statusOf(t))
+			promoted, tenants = append(promoted, f.statusOf(t)), append(tenants, t)
 		}
 	}
+	// A promotion must not wait for a partition. The takeover fences again.
+	f.cfg.fence(ctx, tenants)
 	return promoted, err
 }
 

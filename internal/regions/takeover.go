@@ -1,11 +1,12 @@
 package regions
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -13,35 +14,40 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// stillAfter outlasts every write that the old cluster had begun to serve when it yielded.
-const stillAfter = 12 * time.Second
+// A promoted tenant's gap ends only on proof. The old cluster's partitions have been fenced, so they take no more points. What it had
+// has been inherited and filled in. And if it has lost any itself, the tenant keeps the mark of that loss.
+
+// A takeover is one attempt to end the gaps of a share's promoted tenants.
+type takeover struct {
+	*peer
+	promoted []*tenant.Tenant
+	answer   yieldAnswer
+	states   oldStates
+	// failed has why the gaps of some tenants cannot end yet.
+	failed map[string]error
+}
 
 // takeOver has the old cluster yield a share's promoted tenants, ends its pages and fills in the gaps, whenever it can be reached, until ctx ends.
 func (p *peer) takeOver(ctx context.Context, share int) {
-	// inherited has the term in which each tenant's orphans were ended.
-	inherited := map[string]uint64{}
+	// fenced and inherited have the term in which each tenant's partitions here were fenced, and in which its orphans were ended.
+	fenced, inherited := map[string]uint64{}, map[string]uint64{}
 	for clock.Sleep(ctx, roundEvery) {
 		if share == 0 {
 			p.lookForUnseen(ctx)
 		}
-		promoted := p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool {
-			return wasPromotedFrom(t, p.id) && catalog.ShareOf(t.ID) == share
-		})
-		if len(promoted) == 0 {
+		o := &takeover{peer: p, failed: map[string]error{}}
+		o.promoted = p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return wasPromotedFrom(t, p.id) && catalog.ShareOf(t.ID) == share })
+		o.fenceOwn(ctx, fenced)
+		if !o.askToYield(ctx, share) {
 			continue
 		}
-		partitions, err := p.askToYield(ctx, promoted)
-		if err != nil {
-			continue
+		err := o.inheritAndFill(ctx, inherited)
+		for _, failure := range o.failed {
+			err = cmp.Or(err, failure)
 		}
-		// This comes first, since the old cluster loses its pages once it follows.
-		orphansErr := p.endNewOrphans(ctx, promoted, partitions, inherited)
-		if !clock.Sleep(ctx, stillAfter) {
-			return
-		}
-		isWhole := func(t *tenant.Tenant) bool { return partitions[t.ID] == nil || inherited[t.ID] == t.Region.Term }
-		if err := errors.Join(orphansErr, p.fill(ctx, promoted, partitions, isWhole)); err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil {
 			p.cfg.Logger.Warn("the old cluster is back, but what it has cannot be filled in yet", "error", err)
+			clock.Sleep(ctx, 4*roundEvery)
 		}
 	}
 }
@@ -51,18 +57,15 @@ func wasPromotedFrom(t *tenant.Tenant, cluster uint64) bool {
 	return t.Region.PromotedAt != 0 && t.Region.Peer == cluster
 }
 
-func (p *peer) endNewOrphans(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition, inherited map[string]uint64) error {
-	due := slices.DeleteFunc(slices.Clone(promoted), func(t *tenant.Tenant) bool {
-		return partitions[t.ID] == nil || inherited[t.ID] == t.Region.Term
-	})
-	if len(due) == 0 {
-		return nil
+// fenceOwn shuts out a deletion that was begun for the copy.
+func (o *takeover) fenceOwn(ctx context.Context, fenced map[string]uint64) {
+	due := slices.DeleteFunc(slices.Clone(o.promoted), func(t *tenant.Tenant) bool { return fenced[t.ID] == t.Region.Term })
+	unfenced := o.cfg.fence(ctx, due)
+	for _, t := range due {
+		if !unfenced[t.ID] {
+			fenced[t.ID] = t.Region.Term
+		}
 	}
-	ended, err := p.endOrphans(ctx, due, partitions)
-	for _, t := range ended {
-		inherited[t.ID] = t.Region.Term
-	}
-	return err
 }
 
 // lookForUnseen ends the mark on unknown names once the old cluster runs no tenant any more, or the loss has been accepted.
@@ -79,50 +82,111 @@ func (p *peer) lookForUnseen(ctx context.Context) {
 	_ = p.change(ctx, catalog.RegionChange{Seen: link.UnseenUntil}) // The next round tries again.
 }
 
-func (p *peer) askToYield(ctx context.Context, promoted []*tenant.Tenant) (map[string][]model.Partition, error) {
-	request := yieldRequest{Cluster: p.id, From: uint64(p.cfg.Catalog.Cluster().ID)}
-	for _, t := range promoted {
-		r := t.Region
-		request.Tenants = append(request.Tenants, catalog.Yield{
-			Tenant: t.ID, Generation: r.Generation, Successor: t.Generation, Term: r.Term, Copied: r.Copied, Repeated: r.Repeated,
-		})
+// askToYield also asks for the tenants that have been deleted here since their promotion. It reports whether there is an answer to act on.
+func (o *takeover) askToYield(ctx context.Context, share int) bool {
+	c, link := o.cfg.Catalog, o.cfg.Catalog.Link()
+	if link == nil {
+		return false
 	}
-	var answer yieldAnswer
-	_, err := p.ask(ctx, YieldPath, answerPatience, request, &answer)
-	if err == nil && len(answer.Recorded) > 0 {
-		err = p.change(ctx, catalog.RegionChange{Recorded: answer.Recorded})
+	request := yieldRequest{Cluster: o.id, From: uint64(c.Cluster().ID), All: link.UnseenUntil != 0}
+	var deleted []string
+	for id, y := range link.Deleted {
+		if catalog.ShareOf(id) == share {
+			request.Tenants, deleted = append(request.Tenants, y), append(deleted, id)
+		}
 	}
-	return answer.Partitions, err
+	for _, t := range o.promoted {
+		request.Tenants = append(request.Tenants, catalog.YieldTo(t.ID, t.Generation, t.Region))
+	}
+	if request.Revoked = revocationsFor(c, request.All); len(request.Tenants) == 0 {
+		return false
+	}
+	if _, err := o.ask(ctx, YieldPath, answerPatience, request, &o.answer); err != nil {
+		return false
+	}
+	for _, id := range deleted {
+		// What is said of them must not reach a later tenant of the name.
+		delete(o.answer.Partitions, id)
+		delete(o.answer.Recorded, id)
+	}
+	if len(deleted) > 0 && o.change(ctx, catalog.RegionChange{Yielded: deleted}) != nil {
+		return false
+	}
+	return len(o.answer.Recorded) == 0 || o.change(ctx, catalog.RegionChange{Recorded: o.answer.Recorded}) == nil
 }
 
-// fill passes over a tenant whose loss has been accepted, since that may have deleted series. One that has not yielded keeps its
-// mark until then, and so does one that may not end yet.
-func (p *peer) fill(ctx context.Context, promoted []*tenant.Tenant, partitions map[string][]model.Partition, mayEnd func(*tenant.Tenant) bool) (err error) {
-	wants, tenants, terms := map[model.Partition][]wanted{}, map[string]*tenant.Tenant{}, map[string]uint64{}
-	for _, was := range promoted {
-		t, ok := p.cfg.Catalog.Tenant(was.ID)
-		if !ok || (t.HasGap() && partitions[t.ID] == nil) {
-			continue
+func (o *takeover) hasYielded(id string) bool { return o.answer.Partitions[id] != nil }
+
+func (o *takeover) inheritAndFill(ctx context.Context, inherited map[string]uint64) (err error) {
+	if yielded := slices.DeleteFunc(slices.Clone(o.promoted), func(t *tenant.Tenant) bool { return !o.hasYielded(t.ID) }); len(yielded) > 0 {
+		if o.states, err = o.readStates(ctx, yielded, nil); err != nil {
+			return err
 		}
-		if mayEnd(was) {
-			terms[t.ID] = was.Region.Term
+		// The edits come first, since they may bring the pager to which the pages and silences belong.
+		o.inheritEdits(ctx, yielded)
+		o.endNewOrphans(ctx, yielded, inherited)
+		if err := o.inheritTokens(ctx); err != nil {
+			return err
 		}
-		if t.HasGap() {
-			tenants[t.ID] = t
-			for _, from := range partitions[t.ID] {
-				wants[from] = append(wants[from], wanted{Tenant: t.ID, Generation: t.Region.Generation, Since: t.Region.Copied.AsOf})
+		if !o.answer.Fenced && !clock.Sleep(ctx, stillAfterV11) {
+			return ctx.Err()
+		}
+	}
+	return o.fill(ctx)
+}
+
+func (o *takeover) endNewOrphans(ctx context.Context, yielded []*tenant.Tenant, inherited map[string]uint64) {
+	due := slices.DeleteFunc(slices.Clone(yielded), func(t *tenant.Tenant) bool { return inherited[t.ID] == t.Region.Term })
+	ended, err := o.endOrphans(ctx, due, o.answer.Partitions, o.states)
+	for _, t := range ended {
+		inherited[t.ID] = t.Region.Term
+	}
+	for _, t := range yielded {
+		if inherited[t.ID] != t.Region.Term {
+			o.failed[t.ID] = err
+		}
+		for _, from := range o.answer.Partitions[t.ID] {
+			if err := o.states.failed[from]; err != nil {
+				o.failed[t.ID] = err
 			}
 		}
 	}
-	failed := p.copyAll(ctx, wants, tenants)
-	maps.DeleteFunc(terms, func(id string, _ uint64) bool {
-		return slices.ContainsFunc(partitions[id], func(from model.Partition) bool { return failed[from] != nil })
-	})
-	for _, err = range failed {
-		break
+}
+
+// fill passes over a tenant whose loss has been accepted, since that may have deleted series. One that has not yielded keeps its mark until then.
+func (o *takeover) fill(ctx context.Context) error {
+	wants, to := map[model.Partition][]wanted{}, o.targetOf()
+	ending := catalog.RegionChange{Filled: map[string]uint64{}, LostAt: map[string]int64{}}
+	for _, was := range o.promoted {
+		t, ok := o.cfg.Catalog.Tenant(was.ID)
+		if !ok || t.Region.Term != was.Region.Term || (t.HasGap() && !o.hasYielded(t.ID)) {
+			continue
+		}
+		if ending.Filled[t.ID] = t.Region.Term; !t.HasGap() {
+			continue
+		}
+		if err := errors.Join(o.inheritDeletions(ctx, t), o.inheritLoss(t, ending.LostAt)); err != nil {
+			o.failed[t.ID] = fmt.Errorf("tenant %s: %w", t.ID, err)
+		}
+		to.tenants[t.ID] = t
+		for _, from := range o.answer.Partitions[t.ID] {
+			wants[from] = append(wants[from], wanted{Tenant: t.ID, Generation: t.Region.Generation, Since: t.Region.Copied.AsOf})
+		}
 	}
-	if len(terms) == 0 {
-		return err
+	to.copyAll(ctx, wants)
+	maps.Copy(o.failed, to.failed)
+	if maps.DeleteFunc(ending.Filled, func(id string, _ uint64) bool { return o.failed[id] != nil }); len(ending.Filled) == 0 {
+		return nil
 	}
-	return errors.Join(err, p.change(ctx, catalog.RegionChange{Filled: terms, FilledAt: p.cfg.Clock.Now().UnixMilli()}))
+	ending.FilledAt = o.cfg.Clock.Now().UnixMilli()
+	return o.change(ctx, ending)
+}
+
+// targetOf returns one for the stored points of some tenants, which may have been promoted.
+func (p *peer) targetOf(tenants ...*tenant.Tenant) *target {
+	to := &target{peer: p, tenants: map[string]*tenant.Tenant{}, keeps: p.cfg.Records.withoutOwnWindows()}
+	for _, t := range tenants {
+		to.tenants[t.ID] = t
+	}
+	return to
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	formatVersion = 1
-	// A page takes no more series once it has pageBytes. None is read that has maxPageBytes.
+	// A page takes no more series once it has pageBytes, or what either node has room for. None is read that has maxPageBytes.
 	pageBytes, maxPageBytes = 16 << 20, 1 << 30
 )
 
@@ -65,6 +65,8 @@ func appendPoints(b []byte, points []model.Point, histograms []model.Histogram) 
 type page struct {
 	bytes  []byte
 	tenant string
+	// room, unless it is 0, stands in for pageBytes.
+	room int
 }
 
 // add takes the result of appendPoints. A tenant's name stands only before the first of a run of its series.
@@ -77,7 +79,7 @@ func (p *page) add(tenant string, ls model.Labels, points []byte) {
 	p.bytes = append(codec.AppendBytes(codec.AppendString(p.bytes, tenant), ls), points...)
 }
 
-func (p *page) isFull() bool { return len(p.bytes) >= pageBytes }
+func (p *page) isFull() bool { return len(p.bytes) >= cmp.Or(p.room, pageBytes) }
 
 // take returns the page compressed, and empties it.
 func (p *page) take() []byte {

@@ -76,6 +76,9 @@ func (f *finder) fillPiece(ctx context.Context, part int, p *piece, b *searchBuf
 		_, _, groups = f.kept.Of(f.shards[part].partition)
 	}
 	return f.searchPlaces(ctx, part, p.from, p.to, b, func(n int, slot uint32, rec *seriestable.Record) bool {
+		if f.sel.wantsInMemory != nil && !f.sel.wantsInMemory(rec.ID) {
+			return true
+		}
 		if rec.Forgotten() {
 			p.forgotten = append(p.forgotten, len(p.found))
 		}

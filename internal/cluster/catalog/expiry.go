@@ -29,7 +29,11 @@ func (c *Catalog) MayExpire(ctx context.Context, id string, retention time.Durat
 	if !ok {
 		return true
 	}
-	if !t.Expiring && t.Settings.Retention() == retention {
+	// The other cluster may have raised the retention since. KeptFor allows for a copy that is not behind.
+	if t.Region.Standby && c.Copied(id).IsBehind(c.cfg.Clock.Now()) {
+		return false
+	}
+	if !t.Expiring && t.KeptFor() == retention {
 		ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 		defer cancel()
 		if c.Apply(ctx, Change{NoteExpiry: &NoteExpiry{id, t.Generation, t.Settings.RetentionDays}}) != nil {
@@ -37,5 +41,5 @@ func (c *Catalog) MayExpire(ctx context.Context, id string, retention time.Durat
 		}
 		t, ok = c.Tenant(id)
 	}
-	return ok && t.Expiring && t.Settings.Retention() == retention
+	return ok && t.Expiring && t.KeptFor() == retention
 }

@@ -44,7 +44,7 @@ func (s *Service) AdmitDeletion(ctx context.Context, t *tenant.Tenant, d shard.D
 		return refusef("nothing has been deleted, since the tenant was promoted at %s, and the old cluster could still bring the points back; "+
 			"to give up what that has, an administrator runs tidemark tenant set %s loss_accepted_until=$(date +%%s)", date(t.Region.PromotedAt), t.ID)
 	}
-	isOpen := at != 0 && !t.Settings.AcceptsLoss(at)
+	isOpen := t.HasOpenLoss(at)
 	if isOpen && !d.AfterRestores {
 		return refusef("nothing has been deleted, since the recovery of %s is still open, and a restore could bring the points back; "+wayOn, date(at), t.ID)
 	}
