@@ -17,4 +17,4 @@ The 15 s had a second job. They ran from before the log confirmed the leadership
 
 ## The cost
 
-A receiver that hangs holds its attempts' memory and its eight places four times as long, or more. A new leader still waits only 20 s for the old one's attempts, so a slower receiver can get a message twice when the leadership moves, with the same ID.
+A receiver that hangs holds its attempts' memory and its eight places four times as long, or more. That first kept other receivers' pages back (G202), and outlasted an edit (G204). A new leader still waits only 20 s for the old one's attempts, so a slower receiver can get a message twice when the leadership moves, with the same ID.

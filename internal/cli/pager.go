@@ -74,9 +74,9 @@ func (c *invocation) applyPager(args []string) error {
 }
 
 // withNamedTemplates adds to some files those that a configuration names in its own folder or below. A file that
-// was given takes the place of one of the same name.
+// was given takes the place of one that would be sent under the same name.
 func withNamedTemplates(given []string, config []byte, folder string) []string {
-	all := slices.Clone(given)
+	all, nameOf := slices.Clone(given), templateNamer(config, folder)
 	for _, pattern := range amconfig.TemplatePatterns(config) {
 		if filepath.IsAbs(pattern) {
 			pattern = pathFrom(folder, pattern)
@@ -84,7 +84,7 @@ func withNamedTemplates(given []string, config []byte, folder string) []string {
 		named, _ := fs.Glob(os.DirFS(folder), path.Clean(pattern)) // A pattern that is malformed, or leaves the folder, matches nothing.
 		for _, name := range named {
 			file := filepath.Join(folder, name)
-			isGiven := slices.ContainsFunc(given, func(other string) bool { return filepath.Base(other) == path.Base(name) })
+			isGiven := slices.ContainsFunc(given, func(other string) bool { return nameOf(other) == nameOf(file) })
 			if info, err := os.Stat(file); err == nil && !info.IsDir() && !isGiven && !slices.Contains(all, file) {
 				all = append(all, file)
 			}
@@ -101,20 +101,24 @@ func pathFrom(folder, file string) string {
 	return filepath.ToSlash(relative)
 }
 
-// documentOf joins a configuration in some folder and its templates. Their names keep their folders if the order of
-// loading depends on those.
+// templateNamer returns the function that names a configuration's files. They keep their folders if the order of loading depends on those.
+func templateNamer(config []byte, folder string) func(file string) string {
+	if !amconfig.HaveSeveralFolders(amconfig.TemplatePatterns(config)) {
+		return filepath.Base
+	}
+	return func(file string) string { return path.Clean("/" + pathFrom(folder, file))[1:] } // This drops the steps upwards.
+}
+
+// documentOf joins a configuration in some folder and its templates.
 func documentOf(config []byte, folder string, templates []string) ([]byte, error) {
 	d := amconfig.Document{Config: string(config), Templates: map[string]string{}}
-	keepsFolders := amconfig.HaveSeveralFolders(amconfig.TemplatePatterns(config))
+	nameOf := templateNamer(config, folder)
 	for _, file := range templates {
 		text, err := readText(file)
 		if err != nil {
 			return nil, err
 		}
-		name := filepath.Base(file)
-		if keepsFolders {
-			name = path.Clean("/" + pathFrom(folder, file))[1:] // This drops the steps upwards.
-		}
+		name := nameOf(file)
 		if _, twice := d.Templates[name]; twice {
 			return nil, misuse("two templates are called %s; rename one", name)
 		}

@@ -20,6 +20,7 @@ func TestBothCommandsSendTheTemplatesThatAPagerNames(t *testing.T) {
 		{"'*.tpl'", "a.tpl README.md", "a.tpl", "a.tpl"},
 		{"t/*", "t/a t/b.tmpl c", "a b.tmpl", "a b.tmpl"},
 		{"s/*.tpl, l/*.tpl", "s/a.tpl l/a.tpl", "l/a.tpl s/a.tpl", "l/a.tpl s/a.tpl"},
+		{"t/*/*.tpl", "t/0/z.tpl t/1/a.tpl", "t/0/z.tpl t/1/a.tpl", "t/0/z.tpl t/1/a.tpl"},
 		{"/etc/am/t/*", "t/a README.md", "a", ""},
 		{"../outside.tpl", "../outside.tpl unnamed.tmpl", "unnamed.tmpl", ""},
 	} {
@@ -40,4 +41,14 @@ func TestBothCommandsSendTheTemplatesThatAPagerNames(t *testing.T) {
 		assert.Equal(t, c.ofFolder, namesIn(f.pager, nil), c.patterns)
 		assert.Equal(t, c.ofPager, namesIn(documentOf(config, root, withNamedTemplates(nil, config, root))), c.patterns)
 	}
+}
+
+func TestAGivenTemplateHidesNoneOfItsNameInAnotherFolder(t *testing.T) {
+	root := t.TempDir()
+	own, shared := filepath.Join(root, "t", "common.tmpl"), filepath.Join(root, "..", "shared", "common.tmpl")
+	require.NoError(t, os.Mkdir(filepath.Dir(own), 0o700))
+	require.NoError(t, os.WriteFile(own, nil, 0o600))
+	config := []byte("templates: [../shared/*.tmpl, t/*.tmpl]")
+	assert.Equal(t, []string{shared, own}, withNamedTemplates([]string{shared}, config, root))
+	assert.Equal(t, []string{shared, own}, withNamedTemplates([]string{shared, own}, config, root))
 }

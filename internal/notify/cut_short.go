@@ -71,11 +71,11 @@ func (h *shownTimer) noteCutShort(p *plan, page *rulestate.Page, needs time.Dura
 	return true
 }
 
-// hiddenTurn returns how long a page fired, if the destination's turn is not known and the page is shown for much less than that.
+// hiddenTurn returns how long a page fired, if the destination's turn is not known and the page gets only the default turn, which is much less.
 // Most pages are a little late, and a report for each would be a second page.
 func (h *shownTimer) hiddenTurn(page *rulestate.Page, shown time.Duration) time.Duration {
 	isHidden := h.shownTurn == 0 && h.longestTurn == 0 && (h.answered || h.failed)
-	if fired := leastShown(page, lifetime); isHidden && shown < fired*2/3 {
+	if fired := leastShown(page, lifetime); isHidden && shown < maxShown+2*unknownTurnGrace && shown < fired*2/3 {
 		return fired
 	}
 	return 0

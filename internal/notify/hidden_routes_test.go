@@ -13,9 +13,8 @@ func TestALatePageOutlastsALongGroupIntervalThatIsHidden(t *testing.T) {
 	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
 		return
 	}
-	const lasts = 11 * time.Minute
+	const lasts = 10 * time.Minute
 	a := &questioned{until: time.Hour}
 	a.config = "route: {group_interval: 15m}"
-	shown := lasts + resolvedAfter(t, 5*time.Minute, lasts, a)
-	assert.True(t, shown >= 15*time.Minute || len(a.reports) > 0, "it is resolved before its group's turn")
+	assert.GreaterOrEqual(t, lasts+resolvedAfter(t, 30*time.Minute, lasts, a), 15*time.Minute, "it is resolved before its group's turn")
 }

@@ -10,7 +10,7 @@ Cause: Late notifications
 
 ## Known issue
 
-A late breach can miss an outside Alertmanager that waits over 5 min and hides its status, if that wait is over two thirds of the breach's length. `alertmanager_wait_seconds` avoids it.
+A late breach can miss an outside Alertmanager that waits over 5 min and hides its status, if the breach lasts under eight minutes, or goes on for over seven after it is first sent. `alertmanager_wait_seconds` avoids it.
 
 ## As it was closed
 
@@ -113,5 +113,5 @@ The flapping alert has no two histories, and is now [U1503](u1503-early-spells-o
 The two histories allow only for the alert itself. So it is resolved as before, and a `TidemarkEarlierBreach` with its labels is left firing for as long as the breach lasted, up to six hours. That is true in both histories.
 `TestALateBreachIsReportedForAsLongAsItLastedOnlyIfTheRoutesAreHidden` shows it.
 
-The report comes only if the alert was shown for under two thirds of its length. Every page about a dead host is some 100 s late, and a report for each would be a second page. The marked test now has a breach of 16 minutes that is shown for 11, and a wait of 15.
+The report comes only if the alert was shown for about the default turn, and that is under two thirds of its length. Every page about a dead host is some 100 s late, and a report for each would be a second page. A first version also reported an alert that had been shown for nine minutes, which a fault test rightly refused. The marked test's breach is shown for ten.
 A route that goes by the alert's name does not get the report, which is [A31](a31-a-true-alert-near-a-gap-comes.md).

@@ -5,3 +5,7 @@
 | The scenario `failing` | That an alert which ended two hours before its receiver was back is given up | That it is told, and then resolved (E513). The times and all other lines are unchanged |
 | `TestEachIntegrationSendsWhatItsServiceExpects` | The group key `{}:{}` | The same with its tenant before it (E402) |
 | `TestAPatternWithoutTemplateFilesIsRefusedOnlyIfATemplateIsMissing` | An error from the sandbox | The same text as `Accepted.Flaw`, for which the API answers 400 (E342) |
+
+## The second reader's verdict
+
+Only the last row has been read. It was weaker, since nothing showed the 400. `TestAPagerTakesAFullBatchOfPrometheus` now does.

@@ -10,3 +10,7 @@ These asserted behaviour that was changed on purpose: [a source with a name is a
 | `TestAHostThatReportsItsPodsPagesAsInHealth` | A page within 20 s, for a host with a name of its own | The same limit, for a host that is alone at a node's address. `TestOneHostThatNamesItselfIsAwaited` has the named one |
 | `TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead/killed` | A notice, and the dead hosts' pages within an hour once the zone is declared dead | No notice, and those pages within 150 s with no operator. The dark zone is unchanged |
 | `TestALoneSenderOfADeltaPagesWhenItDies` | That a lone sender with a name pages | `TestALoneSenderOfADeltaIsNoticedWhenItDiesAndPagesOnceReleased`: the notice and no page, and then the page after a release |
+
+## The second reader's verdict
+
+As strict about what is now promised, by reading. The killed zone and the shared counts are stricter. Three things are not shown: that a dead named host ever pages in the simulation, what becomes of a live host that knows only a killed zone's nodes, and what one dead named host does to other hosts' alerts, which is [G205](../bugs/g205-an-ended-named-host-delays-aggregates.md).

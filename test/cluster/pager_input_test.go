@@ -18,6 +18,11 @@ func TestAPagerTakesAFullBatchOfPrometheus(t *testing.T) {
 	const alerts = "/alertmanager/api/v2/alerts"
 	m := team{t, start(t, 1).Nodes[0].URL, "acme"}
 	m.must("POST", "/api/v1/alerts", "alertmanager_config: '{route: {receiver: none}, receivers: [{name: none}]}'")
+	const flawed = `alertmanager_config: '{route: {receiver: none}, receivers: [{name: none, webhook_configs: [{url: "http://a/{{ template \"lost\" }}"}]}]}'`
+	refused := m.call("POST", "/api/v1/alerts", flawed)
+	require.Equal(t, http.StatusBadRequest, refused.status)
+	require.Contains(t, refused.body, "not defined")
+	team{t, m.url, "restored"}.must("POST", "/alertmanager/config?restored=true", flawed)
 	batch := func(count, bytes int) string {
 		var list []string
 		for i := range count {

@@ -77,7 +77,7 @@ func (r *runner) attempt(
 		return m.Sent(thread, cmp.Or(templateError, "the message was too long for the receiver, so it was shortened")), 0
 	case err == nil:
 		return m.Sent(thread, templateError), 0
-	case errors.Is(err, errNotSent):
+	case errors.Is(err, errNotSent), errors.Is(context.Cause(ctx), errNotSent):
 		return nil, 0
 	case m.SendShorter(err, send, pause):
 		return m.Sent(thread, err.Error()+", so it was sent a shorter message"), 0

@@ -48,7 +48,40 @@ type runner struct {
 	// Only run uses these. config is nil while the tenant has no alerts.
 	config   *amconfig.Config
 	planner  *plan.Planner
-	underWay map[uint64]*amconfig.Integration
+	underWay map[uint64]*running
+}
+
+// A running attempt has a place.
+type running struct {
+	place
+	began time.Duration
+	// giveUp ends it without a record. It is nil once that has been arranged.
+	giveUp func()
+}
+
+// First attempts have places of their own, since a retry may hang for minutes.
+type place struct {
+	// integration is nil in the count of all of them.
+	integration *amconfig.Integration
+	isRetry     bool
+}
+
+// places counts those that are taken.
+type places map[place]int
+
+func (taken places) take(p place) {
+	taken[p]++
+	taken[place{nil, p.isRetry}]++
+}
+
+// hasRoomFor lets an integration that has no first attempt under way go beyond the tenant's limit, so that
+// receivers which hang keep no page from one that is well.
+func (taken places) hasRoomFor(p place) bool {
+	limit := plan.MaxTenantAttempts
+	if !p.isRetry && taken[p] == 0 {
+		limit *= 2
+	}
+	return taken[p] < plan.MaxAttemptsAtOnce && taken[place{nil, p.isRetry}] < limit
 }
 
 // An outcome is how an attempt has ended.
@@ -63,7 +96,7 @@ type outcome struct {
 func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
 		Service: s, store: store, tenant: tenant, wake: wakeup.New(), since: s.Now(),
-		finished: make(chan outcome, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
+		finished: make(chan outcome, 3*plan.MaxTenantAttempts), underWay: map[uint64]*running{},
 	}
 }
 
@@ -136,7 +169,11 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	// The version is read first. A catalog that has reached it and lacks the pager has then truly deleted it.
 	version := r.cfg.Catalog.Version()
 	source := r.cfg.Catalog.Pager(r.tenant)
-	if r.source.Swap(source) != source || len(state.Alerts) == 0 {
+	isEdited := r.source.Swap(source) != source
+	if isEdited {
+		r.hastenAttempts()
+	}
+	if isEdited || len(state.Alerts) == 0 {
 		r.config = nil
 		r.planner = plan.New(nil, 0) // Without alerts, it needs no configuration.
 	}
@@ -206,6 +243,16 @@ func (r *runner) sendBacklog(ctx context.Context, source *catalog.Pager, planned
 	}
 }
 
+// hastenAttempts follows an edit, which may have mended a receiver that hangs. Each attempt still gets the least time of any.
+func (r *runner) hastenAttempts() {
+	for _, a := range r.underWay {
+		if a.giveUp != nil {
+			time.AfterFunc(a.began+plan.LeastTimeout-r.cfg.Clock.Mono(), a.giveUp)
+			a.giveUp = nil
+		}
+	}
+}
+
 // confirm reports false if the configuration by which some notifications were planned has been replaced. Without the
 // catalog they are sent all the same, but are marked, so that the next configuration sends them again.
 func (r *runner) confirm(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) bool {
@@ -238,12 +285,13 @@ func (r *runner) load(source *catalog.Pager) error {
 
 // startAttempts starts as many notifications as there is room for. It returns the others.
 func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) (left []*plan.Notification) {
-	attempts := map[*amconfig.Integration]int{}
-	for _, in := range r.underWay {
-		attempts[in]++
+	taken := places{}
+	for _, a := range r.underWay {
+		taken.take(a.place)
 	}
 	for _, n := range notifications {
-		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
+		place := place{n.Integration, n.Attempts() > 0}
+		if !taken.hasRoomFor(place) {
 			left = append(left, n)
 			continue
 		}
@@ -252,10 +300,12 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		if !ok {
 			return nil
 		}
-		attempts[n.Integration]++
-		r.underWay[n.Key] = n.Integration
+		taken.take(place)
+		sending, cancel := context.WithCancelCause(ctx)
+		r.underWay[n.Key] = &running{place, r.cfg.Clock.Mono(), func() { cancel(errNotSent) }}
 		go func() {
-			record, retryAfter := r.attemptGuarded(ctx, source, m)
+			defer cancel(nil)
+			record, retryAfter := r.attemptGuarded(sending, source, m)
 			if record != nil {
 				r.store.record(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created, Records: []*pagerstate.Record{record}})
 			} else {

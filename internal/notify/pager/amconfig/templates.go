@@ -32,9 +32,11 @@ func TemplatePatterns(config []byte) []string {
 	return top.Templates
 }
 
-// HaveSeveralFolders reports whether it takes more than a file's own name to tell which of the patterns names it.
+// HaveSeveralFolders reports whether it takes more than a file's own name to tell where the patterns put it in the order.
 func HaveSeveralFolders(patterns []string) bool {
-	return slices.ContainsFunc(patterns, func(p string) bool { return path.Dir(p) != path.Dir(patterns[0]) })
+	return slices.ContainsFunc(patterns, func(p string) bool {
+		return path.Dir(p) != path.Dir(patterns[0]) || strings.ContainsAny(path.Dir(p), "*?[")
+	})
 }
 
 // EndsAlike reports whether the end of a pattern matches the end of a path, as far back as both go.
@@ -45,18 +47,22 @@ func EndsAlike(pattern, name string) bool {
 	return matched // A malformed pattern matches nothing.
 }
 
-// naming returns the patterns that name a file: by its whole path, or else by its end, or else by its own name.
-func naming(patterns []string, name string) []string {
-	for _, names := range []func(pattern string) bool{
+// naming returns the patterns that name a file: as they are, or else as the end of a longer path, or else by its own name.
+// It is unsure if the file may be in any of several folders.
+func naming(patterns []string, name string) (_ []string, unsure bool) {
+	for way, names := range []func(pattern string) bool{
 		func(p string) bool { matched, _ := path.Match(path.Clean(p), name); return matched },
-		func(p string) bool { return EndsAlike(p, name) },
+		func(p string) bool {
+			return EndsAlike(p, name) && strings.Count(path.Clean(p), "/") >= strings.Count(name, "/")
+		},
 		func(p string) bool { return EndsAlike(p, path.Base(name)) },
 	} {
 		if found := slices.DeleteFunc(slices.Clone(patterns), func(p string) bool { return !names(p) }); len(found) > 0 {
-			return found
+			showsItsFolder := way == 0 || (way == 1 && len(found) == 1 && strings.Contains(name, "/"))
+			return found, !showsItsFolder && HaveSeveralFolders(found)
 		}
 	}
-	return nil
+	return nil, false
 }
 
 func (c *Config) addTemplates(patterns []string, files map[string]string) {
@@ -64,9 +70,10 @@ func (c *Config) addTemplates(patterns []string, files map[string]string) {
 	for i, pattern := range patterns {
 		places[pattern] = i + 1
 	}
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		found := naming(patterns, name)
-		f := TemplateFile{Name: name, Text: files[name], unsure: HaveSeveralFolders(found)}
+	asGlobDoes := func(a, b string) int { return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/")) }
+	for _, name := range slices.SortedFunc(maps.Keys(files), asGlobDoes) {
+		found, unsure := naming(patterns, name)
+		f := TemplateFile{Name: name, Text: files[name], unsure: unsure}
 		for _, pattern := range found {
 			f.place, used[pattern] = max(f.place, places[pattern]), true
 		}

@@ -59,15 +59,18 @@ func (n *Notification) Unconfirmed(revision uint64) { n.after.UnconfirmedRevisio
 // Attempts counts the times that the notification has failed.
 func (n *Notification) Attempts() int { return int(n.before.Failure.GetAttempts()) }
 
+// LeastTimeout is the shortest that Timeout gives.
+const LeastTimeout = 15 * time.Second
+
 // Timeout bounds an attempt, with all its requests. Alertmanager allows a whole group_interval. The first attempts here
 // get less, so that one request which a receiver never answers does not keep a page back for that long.
 func (n *Notification) Timeout() time.Duration {
-	const least, first, most = 15 * time.Second, time.Minute, 10 * time.Minute
+	const first, most = time.Minute, 10 * time.Minute
 	timeout := min(n.Group.Route.GroupInterval, first<<min(n.Attempts(), 4))
 	for _, webhook := range n.Integration.Settings.WebhookConfigs {
 		timeout = max(timeout, webhook.Timeout)
 	}
-	return min(max(timeout, least), most)
+	return min(max(timeout, LeastTimeout), most)
 }
 
 // ID is the same for a notification that is sent again because nobody knows whether it arrived: the last attempt got no answer,

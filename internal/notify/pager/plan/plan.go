@@ -37,11 +37,11 @@ const (
 	leadersApart = 5 * time.Second
 )
 
-// MaxAttemptsAtOnce bounds the notifications under way to one integration, and MaxTenantAttempts those of a tenant.
+// MaxAttemptsAtOnce bounds the first attempts under way to one integration, and MaxTenantAttempts those of a tenant. Retries have as many.
 // So a receiver that hangs leaves room for the tenant's others.
 const MaxAttemptsAtOnce, MaxTenantAttempts = 8, 64
 
-// maxBacklog bounds Plan.Backlog.
+// maxBacklog bounds Plan.Backlog, but for the first notification of each integration.
 const maxBacklog = 512
 
 // A Plan is what a tenant's pager is to do now.
@@ -181,10 +181,10 @@ func (w *planning) limitNotifications() {
 	w.Notifications, w.Backlog = nil, nil
 	counts := map[*amconfig.Integration]int{}
 	for _, n := range all {
-		if len(w.Notifications) < MaxTenantAttempts && counts[n.Integration] < MaxAttemptsAtOnce {
-			counts[n.Integration]++
+		switch counts[n.Integration]++; {
+		case len(w.Notifications) < MaxTenantAttempts && counts[n.Integration] <= MaxAttemptsAtOnce:
 			w.Notifications = append(w.Notifications, n)
-		} else if len(w.Backlog) < maxBacklog {
+		case len(w.Backlog) < maxBacklog, counts[n.Integration] == 1 && len(w.Backlog) < 2*maxBacklog: // No integration is crowded out.
 			w.Backlog = append(w.Backlog, n)
 		}
 	}

@@ -30,6 +30,10 @@ func TestTheListOfTemplatesDecidesWhichDefinitionCounts(t *testing.T) {
 		{"shared/*.tmpl, local/*.tmpl", "local/a.tmpl", "shared/a.tmpl", "local/a.tmpl"},
 		{"/etc/shared/*.tmpl, /etc/local/*.tmpl", "local/a.tmpl", "shared/z.tmpl", "local/a.tmpl"},
 		{"shared/*.tmpl, ./*.tmpl", "a.tmpl", "shared/z.tmpl", "a.tmpl"},
+		{"../s/*.tmpl, '*.tmpl'", "a.tmpl", "s/z.tmpl", "a.tmpl"},
+		{"t/*/*.tmpl", "t/a/z.tmpl", "t/a-b/a.tmpl", "t/a-b/a.tmpl"},
+		{"/etc/t/*/*.tmpl", "t/0/z.tmpl", "t/1/a.tmpl", "t/1/a.tmpl"},
+		{"t/*/*.tmpl", "a.tmpl", "z.tmpl", refused},
 		{"shared/*.tmpl, local/*.tmpl", "a.tmpl", "z.tmpl", refused},
 	} {
 		files := map[string]string{}
