@@ -16,18 +16,25 @@ const sendersAtOnce = 1000
 // admitSenders gives the cluster the backup's revocations and tokens, and has it await the senders of its new tenants. It
 // must follow the tenants' settings, which name the senders' series, and precede the points, which can take hours.
 func (r *restore) admitSenders(ctx context.Context) error {
-	var awaited []string
+	var awaited, marked []string
 	isRestored := map[string]bool{"": r.withTemplate}
 	for _, t := range r.tenants {
 		isRestored[t.ID] = true
 		if !r.lineages[t.ID].isSame && len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0 {
 			awaited = append(awaited, t.ID)
 		}
+		// A cluster knows its own losses, and restoreMark has marked all that comes from a bucket.
+		if !r.isSameCluster() && r.unsealedUntil == 0 && !r.here.Versions.Current.WritesV11() {
+			marked = append(marked, t.ID)
+		}
 	}
 	revoked, tokens := r.revocationsToAdopt(isRestored), r.tokensToAdopt(isRestored)
 	var changes []catalog.AdoptSenders
 	for some := range slices.Chunk(awaited, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
+	}
+	for some := range slices.Chunk(marked, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Mark: some, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})
@@ -48,6 +55,7 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		}
 		if err == nil {
 			r.done.Tokens += len(change.Tokens)
+			r.done.Marked = r.done.Marked || (change.Mark != nil && !change.NoGap)
 		} else if err := r.goOn(err, "some tokens or revocations, or the wait for their senders"); err != nil {
 			return err
 		}

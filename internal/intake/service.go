@@ -67,11 +67,13 @@ type Config struct {
 	NoteRejected func(context.Context, *tenant.Tenant, tenant.Rejection) error
 	// Tags and Stored are needed only for Datadog's formats.
 	Tags   TagCatalog
-	Stored StoredTimes
+	Stored Reader
 	// AllowFor is catalog.Catalog.AllowFor.
 	AllowFor func(context.Context, string, tenant.Pace) (*tenant.Tenant, error)
 	// Containment may be nil if no tenant has max_series_per_metric or metric_relabel_configs.
 	Containment Containment
+	// CatchUp may be nil if every replica is current.
+	CatchUp limits.CatchUp
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
 	// Intakes lists the members that have the intake role.
@@ -104,9 +106,9 @@ func New(cfg Config) *Service {
 	})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
-		Unknown: s.unknownSeries, Containment: cfg.Containment,
+		Unknown: s.unknownSeries, Ended: s.endedSeries, CatchUp: cfg.CatchUp, Containment: cfg.Containment,
 	})
-	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
+	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder, version: cfg.Replicas.ClusterVersion}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
 		Inherited: cfg.Inherited, Clock: cfg.Clock, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics, Guard: cfg.Guard,
@@ -132,6 +134,7 @@ func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore
 		noteRejected: s.cfg.NoteRejected,
 		tags:         s.cfg.Tags,
 		stored:       s.cfg.Stored,
+		awaited:      newAwaited(),
 		allowFor:     s.cfg.AllowFor,
 		version:      s.cfg.Replicas.ClusterVersion,
 	}
@@ -166,6 +169,13 @@ func (s *Service) activeSeries(p model.Partition, tenant string) (int, bool) {
 		return 0, false
 	}
 	return r.Shard().Active(tenant), true
+}
+
+func (s *Service) endedSeries(p model.Partition, tenant string, before int64) int {
+	if r, ok := s.cfg.Replicas.Get(p); ok {
+		return r.Shard().Ended(tenant, before)
+	}
+	return 0
 }
 
 func (s *Service) unknownSeries(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool) {

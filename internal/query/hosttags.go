@@ -121,16 +121,20 @@ func (r *read) joinTags(ctx context.Context, tasks []scan.Task) ([]scan.Task, er
 	if all.Len() == 0 {
 		return tasks, nil
 	}
-	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
+	minT, maxT, listsNames := int64(math.MaxInt64), int64(math.MinInt64), false
 	for _, t := range tasks {
 		named = append(append(named, tenant.NamesIn(t.Matchers)...), t.Label)
 		if t.Kind == scan.LabelNames {
-			named = append(named, all.OfHosts...)
+			named, listsNames = append(named, all.OfHosts...), true
 		}
 		minT, maxT = min(minT, t.MinT), max(maxT, t.MaxT)
 	}
 	isUnused := func(key string) bool { return !slices.Contains(named, key) || key == r.replicaLabel() }
-	hosts, err := r.readHosts(ctx, slices.DeleteFunc(slices.Clone(all.OfHosts), isUnused), minT, maxT)
+	wanted := slices.DeleteFunc(slices.Clone(named), func(key string) bool { return isUnused(key) || !all.IsOfHosts(key) })
+	if listsNames && all.Overflows {
+		wanted = []string{hosttags.AllKeys}
+	}
+	hosts, err := r.readHosts(ctx, slices.Compact(slices.Sorted(slices.Values(wanted))), tasks, minT, maxT)
 	keys := tenant.TagKeys{OfHosts: slices.Sorted(slices.Values(hosts.Keys())), Repeated: slices.DeleteFunc(slices.Clone(all.Repeated), isUnused)}
 	for i := range tasks {
 		if t := &tasks[i]; t.Kind != scan.Cardinality {
@@ -151,7 +155,7 @@ func (r *read) confineToStoredLabels(tasks []scan.Task, keys tenant.TagKeys) (na
 	}
 	names = tenant.NamesIn(r.options.Filter.parts...)
 	if err := keys.Check(names); err != nil {
-		r.coverage.Notice = fmt.Sprintf("the token's selector, or a filter, leaves out the series whose stored labels do not match it: %v", err)
+		r.addNotice(fmt.Sprintf("the token's selector, or a filter, leaves out the series whose stored labels do not match it: %v", err))
 	}
 	return names
 }

@@ -19,7 +19,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
-	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -53,6 +52,7 @@ type Config struct {
 	// ListActive is shard.Store's too. With Replicas, it lets shards forget dropped series. Both may be nil.
 	ListActive func(context.Context, shard.Selection, func(model.Labels) (bool, error)) ([]model.SeriesID, error)
 	Replicas   *partition.Set
+	CatchUp    limits.CatchUp
 	// Recorded returns the metrics that Tidemark itself writes for a tenant. No relabelling applies to them.
 	Recorded func(tenant string) map[string]bool
 	Guard    *crashguard.Guard // optional
@@ -63,7 +63,7 @@ type Service struct {
 	cfg      Config
 	memo     func() *relabel.Memo
 	compiled recent[rulesKey, compiledRules]
-	accounts recent[accountKey, account]
+	accounts recent[periodKey, account]
 	scans    recent[scanKey, scan]
 	// surveying has a lock for each tenant whose labels this node is counting, and surveyors bounds all of those.
 	surveying recent[string, sync.Mutex]
@@ -126,7 +126,7 @@ func (s *Service) judge(t *tenant.Tenant) *relabel.Judge {
 }
 
 // Filter returns the filter for one request of a tenant, or nil if the tenant drops nothing.
-func (s *Service) Filter(t *tenant.Tenant) decode.Filter {
+func (s *Service) Filter(t *tenant.Tenant) relabel.Filter {
 	if judge := s.judge(t); judge != nil {
 		return &filter{judge, stopwatch{Context: context.Background(), clock: s.cfg.Clock}}
 	}
@@ -142,11 +142,11 @@ func (s *Service) IsCurrent(t *tenant.Tenant) bool {
 }
 
 type filter struct {
-	judge *relabel.Judge
+	*relabel.Judge
 	watch stopwatch
 }
 
-func (f *filter) Drops(series model.Labels) (bool, error) { return f.judge.Drops(&f.watch, series) }
+func (f *filter) Drops(series model.Labels) (bool, error) { return f.Judge.Drops(&f.watch, series) }
 
 // A stopwatch is a context that ends after filterTime of matching. It needs no timer, since matching calls Err every
 // few milliseconds at most. A longer gap was spent on something else, such as storing an earlier part of the request.
