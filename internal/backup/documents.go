@@ -17,7 +17,7 @@ type documents struct {
 	Format     int                                   `json:"format"`
 	Dashboards map[string]map[string]json.RawMessage `json:"dashboards"`
 	Silences   map[string][]Silence                  `json:"silences"`
-	// HasBlocks says that the partition has sealed points into the bucket, so that a list of its blocks must be there.
+	// HasBlocks says that the partition has sealed points, so that a restore lacks them unless the bucket has a list of its blocks.
 	HasBlocks bool `json:"has_blocks,omitempty"`
 	// HasHead says that this list must be the partition's head.
 	HasHead bool `json:"has_head,omitempty"`

@@ -96,7 +96,7 @@ func (h holdings) equal(other holdings) bool {
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
-		hasBlocks: r.Shard().HasBlocksInBucket(), hasHead: r.Shard().HasHead(), recoveredAt: r.RecoveredAt(),
+		hasBlocks: r.Shard().HasBlocks(), hasHead: r.Shard().HasHead(), recoveredAt: r.RecoveredAt(),
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {

@@ -229,7 +229,7 @@ func (r *bucketRestore) readLists(ctx context.Context, folder string, docs docum
 	}
 	names := slices.DeleteFunc(block.LatestLists(slices.Concat(objects, head.Line.SetAside)), head.HasReplaced)
 	if isAbsent && len(names) == 0 && (docs.HasBlocks || slices.ContainsFunc(objects, block.IsOfAList)) {
-		r.leaveOut("the points in %s: the bucket shows no list of their blocks", folder)
+		r.leaveOut("the points in %s: the bucket shows no list of their blocks, which may never have been uploaded", folder)
 	}
 	for _, name := range names {
 		err := read(name)

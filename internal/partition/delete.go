@@ -18,6 +18,12 @@ const askTimeout = 2 * time.Second
 
 // DeleteSeries proposes a deletion, and waits until it is applied. It may be called again with the same one.
 func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
+	return r.DeleteSeriesIf(ctx, d, nil)
+}
+
+// DeleteSeriesIf is DeleteSeries for a deletion that takes no point which was written after check was called, and nothing
+// if that fails. Some of the tenant's writes wait for check, so it must be brief. It may be nil.
+func (r *Replica) DeleteSeriesIf(ctx context.Context, d shard.Deletion, check func(context.Context) error) error {
 	if err := r.leads(); err != nil {
 		return err
 	}
@@ -45,13 +51,22 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := r.shard.Prepare(ctx, &d); err != nil {
 		return err
 	}
-	if err := r.deleteExemplars(ctx, &d); err != nil {
+	admit, lift := admission(r.deletions.Follow), func() {}
+	if check != nil {
+		admit, lift = r.barWrites(&d)
+		defer lift()
+		if err := check(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.deleteExemplars(ctx, admit, &d); err != nil {
 		return err
 	}
 	body := d.Encode()
 	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	done, err := r.beginInOrder(asking, r.deletions.Follow, append(newEntry(kindDeleteSeries, len(body)), body...))
+	done, err := r.beginInOrder(asking, admit, append(newEntry(kindDeleteSeries, len(body)), body...))
+	lift()
 	if err != nil {
 		return err
 	}
@@ -84,12 +99,12 @@ func (r *Replica) deleteFromShard(d *shard.Deletion) {
 	r.watermark.WhileDeleting(d.Tenant, r.shard, func() { r.shard.Delete(d) })
 }
 
-func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {
+func (r *Replica) deleteExemplars(ctx context.Context, admit admission, d *shard.Deletion) error {
 	entry, err := r.exemplars.DeletionEntry(ctx, d.Tenant, d.ExemplarSelectors(), d.MinT, d.MaxT)
 	if entry == nil {
 		return err
 	}
-	_, err = r.proposeInOrder(ctx, r.deletions.Follow, append(newEntry(kindExemplars, len(entry)), entry...))
+	_, err = r.proposeInOrder(ctx, admit, append(newEntry(kindExemplars, len(entry)), entry...))
 	return err
 }
 

@@ -20,24 +20,24 @@ func (r *Replica) AddExemplars(ctx context.Context, e *exemplarspb.Entry, mostAg
 	if err != nil {
 		return err
 	}
-	admit := r.deletions.Follow
-	if mostAge > 0 {
-		admit = func(ctx context.Context, propose func()) error {
-			return r.followUnlessOvertaken(ctx, e, rpc.MadeAfter(ctx).Add(-mostAge), propose)
+	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, x := range e.Exemplars {
+		minT, maxT = min(minT, x.Time), max(maxT, x.Time)
+	}
+	admit := func(ctx context.Context, propose func()) error {
+		if mostAge <= 0 {
+			return r.followUnbarred(ctx, string(e.Tenant), minT, propose)
 		}
+		return r.followUnlessOvertaken(ctx, e, minT, maxT, rpc.MadeAfter(ctx).Add(-mostAge), propose)
 	}
 	_, err = r.proposeInOrder(ctx, admit, entry)
 	return err
 }
 
-func (r *Replica) followUnlessOvertaken(ctx context.Context, e *exemplarspb.Entry, reachedAfter time.Time, propose func()) error {
-	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, x := range e.Exemplars {
-		minT, maxT = min(minT, x.Time), max(maxT, x.Time)
-	}
+func (r *Replica) followUnlessOvertaken(ctx context.Context, e *exemplarspb.Entry, minT, maxT int64, reachedAfter time.Time, propose func()) error {
 	for asked := false; ; asked = true {
 		var overtakers Overtakers
-		err := r.deletions.Follow(ctx, func() {
+		err := r.followUnbarred(ctx, string(e.Tenant), minT, func() {
 			if overtakers = r.Overtakers(string(e.Tenant), minT, maxT, reachedAfter); len(overtakers) == 0 {
 				propose()
 			}

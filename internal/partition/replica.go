@@ -79,6 +79,7 @@ type Replica struct {
 	appliedDeletions knownDeletions
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
+	bar      atomic.Pointer[bar]
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
 	recentDeletions recentDeletions
 	opening         uint64 // is random. It is the replica's epoch, and stands for the deletions that a snapshot has brought

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
+	tenants "github.com/harborlight/tidemark/internal/tenant"
 )
 
 // MaxDeletionSize bounds the selectors of one Deletion, in the steps of package regex. Every replica keeps them compiled until the points are purged.
@@ -34,6 +35,8 @@ type Deletion struct {
 	Serials []uint64
 	// AfterRestores says that the caller is done with the restores of an open recovery. It is not encoded.
 	AfterRestores bool
+	// Rule is the retention rule that asks for the deletion, or nil. It is not encoded either.
+	Rule *tenants.BoundRule
 }
 
 // storedSelectors returns selectors of the stored labels of the series that the deletion means.

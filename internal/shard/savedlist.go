@@ -17,10 +17,10 @@ func (sh *Shard) ServedVersion() uint64 {
 	return served.Version
 }
 
-// HasBlocksInBucket reports whether reads use any block that is in the bucket.
-func (sh *Shard) HasBlocksInBucket() bool {
-	_, served := sh.lists()
-	return served.InBucket && len(served.Blocks) > 0
+// HasBlocks reports whether the partition has any sealed block, even if that has yet to reach the bucket.
+func (sh *Shard) HasBlocks() bool {
+	logged, served := sh.lists()
+	return len(logged.Blocks)+len(served.Blocks) > 0
 }
 
 // savedHeader needs the lock. It records no generations if the Standing's are nil.

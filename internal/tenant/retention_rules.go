@@ -23,6 +23,24 @@ type RetentionRule struct {
 // Retention is how long the rule's points are kept.
 func (r RetentionRule) Retention() time.Duration { return seconds(r.Hours * 60 * 60) }
 
+// A BoundRule is a rule as it was read for one deletion. What its selector takes depends on the tenant's TagKeys.
+type BoundRule struct {
+	RetentionRule
+	// TagKeys is their Len, which only grows.
+	TagKeys int `json:"tag_keys,omitempty"`
+}
+
+// HasRulesInForce reports whether the tenant has retention rules that are to be carried out now.
+func (t *Tenant) HasRulesInForce() bool {
+	return len(t.Settings.RetentionRules) > 0 && !t.Settings.Restoring && !t.Region.Standby
+}
+
+// Enforces reports whether the tenant still wants deleted all that a rule did.
+func (t *Tenant) Enforces(rule BoundRule) bool {
+	covers := func(r RetentionRule) bool { return r.Match == rule.Match && r.Hours <= rule.Hours }
+	return t.HasRulesInForce() && t.TagKeys.Len() == rule.TagKeys && slices.ContainsFunc(t.Settings.RetentionRules, covers)
+}
+
 // ParseSelector parses a selector in which names may have dots.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
 	return parser.NewParser(parser.Options{EnableUnquotedUTF8Names: true}).ParseMetricSelector(text)

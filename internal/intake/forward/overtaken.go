@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition"
@@ -11,11 +12,14 @@ import (
 )
 
 // setAsideOvertaken returns the batches that no deletion can have overtaken. Each of the others goes on alone, since
-// matching it against the deletions may take long.
+// matching it against the deletions may take long. So does each that a deletion has barred.
 func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) ([][]byte, []admittedBatch) {
 	// All are looked up before any is passed on, as workOn requires.
-	overtaken := map[int]partition.Overtakers{}
+	overtaken, barred := map[int]partition.Overtakers{}, map[int]<-chan struct{}{}
 	for i, t := range accepted {
+		if lifted := replica.Barred(t.holder.Tenant, t.minT); lifted != nil {
+			barred[i] = lifted
+		}
 		if t.age <= 0 {
 			continue
 		}
@@ -31,10 +35,26 @@ func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partitio
 			go h.workOn(alone, r, func() { h.proposeUnlessDeleted(ctx, replica, alone[0], overtakers, r) })
 			continue
 		}
+		if lifted, ok := barred[i]; ok {
+			r.expect()
+			alone, data := []admittedBatch{t}, slices.Clone(batches[i]) // It may lie in the message's scratch.
+			go h.workOn(alone, r, func() { h.proposeOnceLifted(ctx, replica, data, alone, lifted, r) })
+			continue
+		}
 		batches[kept], accepted[kept] = batches[i], t
 		kept++
 	}
 	return batches[:kept], accepted[:kept]
+}
+
+func (h *AppendHandler) proposeOnceLifted(ctx context.Context, replica *partition.Replica, data []byte, alone []admittedBatch, lifted <-chan struct{}, r *reply) {
+	defer lapseCreation(alone...).Stop()
+	select {
+	case <-lifted:
+		h.propose(ctx, replica, [][]byte{data}, alone, r)
+	case <-ctx.Done():
+		h.finish(alone, ackFor(ctx.Err()), r)
+	}
 }
 
 // proposeUnlessDeleted proposes a batch, unless one of the deletions that may have overtaken it names a point of it.

@@ -82,6 +82,8 @@ type request struct {
 	Series         []byte          `json:"series,omitempty"`
 	Tenant         string          `json:"tenant,omitempty"`
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
+	// Rule, if there is one, must still be in force as the Series are deleted.
+	Rule *tenant.BoundRule `json:"rule,omitempty"`
 	// Generation is that of the tenant whose Series are meant.
 	Generation *uint64 `json:"generation,omitempty"`
 }
@@ -142,7 +144,7 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 	if r.Generation != nil {
 		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation})
 	}
-	return replica.DeleteSeries(ctx, *d)
+	return replica.DeleteSeriesIf(ctx, *d, s.checkOf(r))
 }
 
 // deleteTenant resolves the tenant's pages before they leave the log, since only the log can tell the next attempt of them. It does
@@ -200,7 +202,7 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err != nil {
 		return err
 	}
-	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Rule: d.Rule, Generation: &t.Generation})
 	if err == nil {
 		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)

@@ -1,7 +1,7 @@
 // Package retention carries out tenants' retention_rules, by ordinary deletions from the leader of each one's first partition.
 //
 // Invariants:
-//   - A point is deleted only if it is surely older than a rule that the catalog has just confirmed.
+//   - A point is deleted only if it is surely older than a rule which the catalog confirmed after the point was written.
 //   - No point is deleted that a window of any rule group has yet to read. If a group's progress is not known, nothing
 //     that it may read is deleted.
 //   - An answer that reaches back beyond a rule says so.
@@ -25,6 +25,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/maintenance/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 		looks, now := map[string]look{}, cfg.Clock.Mono()
 		var work errgroup.Group
 		work.SetLimit(concurrentTenants)
-		for _, t := range cfg.Catalog.TenantsWhere(hasRulesInForce) {
+		for _, t := range cfg.Catalog.TenantsWhere((*tenant.Tenant).HasRulesInForce) {
 			if !cfg.Leads(t.Layout.First()) {
 				continue
 			}
@@ -89,10 +90,6 @@ func Run(ctx context.Context, cfg Config) error {
 		last = looks
 	}
 	return nil
-}
-
-func hasRulesInForce(t *tenant.Tenant) bool {
-	return len(t.Settings.RetentionRules) > 0 && !t.Settings.Restoring && !t.Region.Standby
 }
 
 func (cfg Config) enforce(ctx context.Context, t *tenant.Tenant) (failures error) {
@@ -133,12 +130,14 @@ func (cfg Config) enforceRule(ctx context.Context, t *tenant.Tenant, rule tenant
 	if err := cfg.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	// Changed settings get a look of their own. And a recovery may have brought back a rule that had been removed.
-	latest, ok := cfg.Catalog.Tenant(t.ID)
-	if !ok || latest.Revision != t.Revision || latest.TagKeys.Len() != t.TagKeys.Len() || cfg.Catalog.UnconfirmedRetentions() {
-		return nil
+	d.Rule = &tenant.BoundRule{RetentionRule: rule, TagKeys: t.TagKeys.Len()}
+	if deletion.IsInForce(cfg.Catalog, t.ID, *d.Rule) {
+		err = cfg.Delete(ctx, d)
 	}
-	return cfg.Delete(ctx, d)
+	if !deletion.IsInForce(cfg.Catalog, t.ID, *d.Rule) {
+		return nil // Changed settings get a look of their own.
+	}
+	return err
 }
 
 // isDue reports whether a deletion would take some points that are older than it demands by the slack.
