@@ -12,6 +12,8 @@ import (
 const (
 	// RuleOutputHeader says that the points are a recording rule's, which the tenant's rules for senders do not apply to.
 	RuleOutputHeader = "X-Tidemark-Rule-Output"
+	// NotesHeader marks each answer for a tenant's notes, so that an import knows them from a page of some other server.
+	NotesHeader = "X-Tidemark-Notes"
 	// DroppedHeader counts the points that the tenant's metric_relabel_configs took out, which is no error to a sender.
 	DroppedHeader = "X-Tidemark-Points-Dropped"
 	// StoredHeader counts the points that were stored, which a request that gets 400 may have too.

@@ -41,6 +41,9 @@ func (sel Selection) filter(s Span) promdir.Filter {
 // CheckFolder returns an error if two of a selection's series would become one on their way to a cluster. It returns
 // the external labels that some series hide by their own, and by which they could meet the series of another import.
 func CheckFolder(ctx context.Context, f *promdir.Folder, sel Selection, to *Backfill) (hidden []string, _ error) {
+	if err := f.CheckDropped(ctx, sel.filter(sel.Span).Matches); err != nil {
+		return nil, err
+	}
 	hidden, err := f.HiddenLabels(ctx, to.Labels)
 	if len(hidden) == 0 || f.ExportLabels {
 		return nil, err

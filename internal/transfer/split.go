@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -45,6 +45,8 @@ func (r Remote) splitBySeries(ctx context.Context, sel Selection) ([]Part, error
 		listed.Span = Span{MinT: 0, MaxT: time.Now().UnixMilli()}
 		names, err = r.list(ctx, "labels", listed)
 	}
+	// A matcher on a tag of Datadog's is applied after the series are selected, so it makes no part smaller.
+	names = slices.DeleteFunc(names, func(name string) bool { return name != model.HostLabel && r.TagKeys.Has(name) })
 	for _, name := range names {
 		values, err := r.list(ctx, "label/"+common.EscapeName(name, common.ValueEncodingEscaping)+"/values", listed)
 		if err != nil {
@@ -82,16 +84,16 @@ func (r Remote) list(ctx context.Context, endpoint string, sel Selection) ([]str
 		"match[]": {"{" + strings.Join(matchers, ",") + "}"}, "limit": {"1000"},
 		"start": {common.Time(sel.MinT).String()}, "end": {common.Time(sel.MaxT).String()},
 	}
-	var headers []string
-	for name := range r.Header {
-		headers = append(headers, name, r.Header.Get(name))
-	}
 	var body []byte
 	err := client.Retry(ctx, defaultPatience, r.Waiting, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.Patience, defaultPatience))
 		defer cancel()
-		api := client.Cluster{URL: strings.TrimSuffix(r.URL, "read")}
-		body, err = api.Send(ctx, http.MethodGet, endpoint+"?"+query.Encode(), nil, headers...)
+		answer, err := r.beside(ctx, endpoint+"?"+query.Encode())
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		body, err = io.ReadAll(answer.Body)
 		return err
 	})
 	if err != nil {

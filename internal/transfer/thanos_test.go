@@ -16,10 +16,14 @@ import (
 
 // writeThanosBlock writes one point of up{job="api"}, in a block that was made from a source.
 func writeThanosBlock(t *testing.T, dir, source, thanos string) {
+	writeThanosPoints(t, dir, source, thanos, promql.FPoint{T: hour})
+}
+
+func writeThanosPoints(t *testing.T, dir, source, thanos string, points ...promql.FPoint) {
 	scratch := t.TempDir()
 	_, err := promdir.WriteBlock(t.Context(), scratch, func(yield func(*promql.Series) error) error {
 		up := labels.FromStrings("__name__", "up", "job", "api")
-		return yield(&promql.Series{Metric: up, Floats: []promql.FPoint{{T: hour}}})
+		return yield(&promql.Series{Metric: up, Floats: points})
 	})
 	require.NoError(t, err)
 	paths, _ := filepath.Glob(filepath.Join(scratch, "*", "meta.json"))
@@ -113,4 +117,42 @@ func TestABucketThatCannotBeImportedWholeIsRefused(t *testing.T) {
 		_, err := promdir.Open(dir)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+// G147
+func TestALabelIsDroppedOnlyIfThatMergesNoTwoSeries(t *testing.T) {
+	at := func(value float64, seconds ...int64) (points []promql.FPoint) {
+		for _, s := range seconds {
+			points = append(points, promql.FPoint{T: hour + 1000*s, F: value})
+		}
+		return points
+	}
+	for name, c := range map[string]struct {
+		second  []promql.FPoint
+		refused bool
+	}{
+		"scraped at other times": {at(1, 7, 22), true},
+		"with other values":      {at(2, 0, 15, 30), true},
+		"a copy":                 {at(1, 0, 15, 30), false},
+		"a copy with a hole":     {at(1, 0, 30, 45), false},
+		"a successor":            {at(2, 40, 55), false},
+	} {
+		dir := t.TempDir()
+		writeThanosPoints(t, dir, "A", `{"labels": {"tenant_id": "a"}}`, at(1, 0, 15, 30)...)
+		writeThanosPoints(t, dir, "B", `{"labels": {"tenant_id": "b"}}`, c.second...)
+		folder, err := promdir.Open(dir)
+		require.NoError(t, err)
+		folder.DropExternalLabel("tenant_id")
+		_, err = CheckFolder(t.Context(), folder, allTime, &Backfill{})
+		require.Equal(t, c.refused, err != nil, "%s: %v", name, err)
+		folder.Close()
+	}
+}
+
+// G147
+func TestOnlyAStoresOwnNotesAreLeftOutOfItsExternalLabels(t *testing.T) {
+	dir, all := t.TempDir(), points{}
+	writeThanosBlock(t, dir, "A", `{"labels": {"__cluster__": "eu", "__ingester_id__": "1"}}`)
+	require.NoError(t, copyAll(t, partsOf(t, dir, allTime), all))
+	require.Equal(t, points{`{__cluster__="eu", __name__="up", job="api"} 3600000`: "0"}, all)
 }

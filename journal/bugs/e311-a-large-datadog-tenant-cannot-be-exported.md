@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-A Datadog metric with more series than `max_query_series` cannot be exported. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -23,10 +17,12 @@ Nothing is lost in silence. The way round is to export host by host with `--matc
 
 ## The cause
 
-Fairly sure. `splitBySeries` in `internal/transfer/split.go` cuts a part by the first label that has several values. The list of labels now has the keys of host tags, and `env` comes before `host`. A matcher on a host tag is applied after the series have been selected, so neither half is smaller. The next listing has that matcher too, reads the series, and gets 422.
+`splitBySeries` cut a part by the first label that had several values, which could be a host's tag. A matcher on such a tag is applied after the series have been selected, so neither half was smaller. Had the cut succeeded, those hours' series would have had the tag as a label.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, `import` from another cluster's remote read cuts in the same way. And if such a cut did succeed, those hours' series would be exported with the tag as a label, and the other hours' without it.
+A copy learns the source's tag keys from its notes (G142), and cuts by no such label. A parameter that turns the join off would also have changed what the user's own `--match` means.
 
-Fix: cut only by stored labels, with a parameter that turns the join off for the listings and reads of a copy.
+## The test
+
+`TestAnExportIsNotCutByAHostsTag` in `test/cluster`.

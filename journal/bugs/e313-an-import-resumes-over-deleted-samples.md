@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost data
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-An import that is run again passes over samples that were deleted meanwhile, and exits with 0. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +19,16 @@ This is the closed bug Y3, with the series deleted in place of the tenant.
 
 ## The cause
 
-Sure. `transferRun.identity` in `internal/cli/transfer.go` binds the file of progress to the tenant's `uid`, which only a deletion of the whole tenant changes. `transfer.Copy` trusts each line of that file.
+The file of progress was bound to the tenant's `uid`, which only a deletion of the whole tenant changes. A token without the `read` scope did not even get that.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, anything else that takes samples between two runs: `recover` or `--reset`, which may be why the import broke off, a block that is given up, or a retention that was lowered and raised. A change of `ha_replica_label` between the runs leaves the first parts under the old naming. An export that is resumed keeps blocks with samples that have since been deleted.
+`GET /api/v1/import`, with the `write` scope, gives a hash of all that can take samples away or rename them: the `uid`, the count of deletions, the latest recovery, promotion or lost block, the former retentions, `ha_replica_label` and the drop rules. The file of progress is bound to that. While a partition has no leader the import waits, and with a cluster that lacks the route it copies everything again.
 
-Fix: add to the identity a number that the cluster raises whenever the tenant loses samples or changes a naming setting. A retention rule's deletions can be left out of it.
+The deletions of retention rules do not count, or an import into a tenant that has one would never carry on. The catalog tells them apart from cluster version 12. Removing a rule does count.
+
+An export that is resumed keeps the blocks that it has written, as one that is merely slow does.
+
+## The test
+
+`TestAnImportCopiesAgainWhatWasDeletedSinceItBrokeOff` in `test/cluster`.

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost data
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-A restore from a bucket that was added later lacks whole partitions, and exits with 0. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,13 +19,14 @@ It first showed on three nodes with eight deletions. After about 100 s, two runs
 
 ## The cause
 
-Sure, in two parts.
+A partition's documents said `has_blocks` only of blocks that were in the bucket, so the restore took a partition that had yet to upload for an empty one. The upload comes last, once nothing is left to merge or purge, so deletions put it off.
 
-1. `documentsaver.go` in `internal/backup` saves `HasBlocks` only for blocks that are in the bucket. So `readLists` in `frombucket.go` takes a partition that has yet to upload for an empty one.
-2. `compaction.step` in `internal/shard/seal.go` calls `moveToBucket` last, once nothing is left to merge or purge.
+## The fix
 
-## The same mistake elsewhere
+`has_blocks` is set for any sealed block. The restore names such a partition, and exits with 3.
 
-By reading, the first part needs no deletions: any partition whose upload has not begun is passed over in silence.
+The order of the work stays. The first list in a bucket must be one that every replica can adopt, and only a list with all periods sealed and purged is sure to be that. So a cluster that deletes series without a pause still uploads late.
 
-Fix: have the documents say that a partition has sealed blocks anywhere, so that the restore names it and exits with 3. Upload before purging.
+## The test
+
+`TestARestoreNamesAPartitionWhoseBlocksNeverReachedTheBucket` in `test/cluster`.

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Lost data
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A retention rule that has been removed deletes samples that are written afterwards. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,9 +17,20 @@ The node wakes, and the sample is deleted for good, though the tenant has no rul
 
 ## The cause
 
-From reading. `enforceRule` (`internal/maintenance/retention/retention.go`) compares the tenant's revision, and then calls `Delete`. `DeleteSeries` (`internal/maintenance/deletion/deletion.go`) syncs the catalog again, applies `BeginDeletion` and sends to each partition, and none of those steps knows the revision. The deletion takes whatever is in the log when it commits.
-The context allows two minutes. A partition without a leader or a majority should widen the window too, up to `send`'s timeout.
+`enforceRule` compared the tenant's revision and then called `Delete`. No later step knew of the rule, and a deletion takes whatever precedes it in the log when it commits.
 
-## The same mistake elsewhere
+## The fix
 
-Setting `restoring`, which is meant to suspend these rules, and raising `hours`. Bind the deletion to the revision in `BeginDeletion`, and have a change of the rules wait for the deletions that have begun, or let the deletion name the log position up to which it applies.
+The request carries its rule. Each partition's leader bars the tenant's writes that are old enough to be taken, confirms with the catalog that the rule is in force, and proposes the deletion in the same term (`internal/partition/bar.go`). So every write ahead of it in the log is older than that confirmation. This also covers a raised `hours`, `restoring`, and a tenant that has become a standby. The barred writes wait, and are not refused.
+
+Three other ways were considered, and not built:
+
+- Binding `BeginDeletion` to the revision leaves the window between the catalog's log and the partition's.
+- A tombstone for an earlier place in the log would need a period of its own, before blocks that may be purged already.
+- Dropping the deletion if any old sample has come since the check would never let a rule run beside a long import.
+
+It costs each batch one atomic load, and each such deletion one round of the catalog for each partition. No format changes: a leader of the last release ignores the rule, as before.
+
+## The test
+
+`TestARulesDeletionTakesNothingThatIsWrittenAfterItsCheck` in `internal/intake`.

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-After an export and an import, a Datadog tag with several values no longer matches. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,10 +15,16 @@ Host a has the tags `role:db` and `role:web`, and host b has `role:db`. Both com
 
 ## The cause
 
-Sure. The meaning is in the catalog's `TagKeys.Repeated`, which an export does not carry. `Intake.noteImported` in `internal/intake/hosttags.go` learns keys only from `datadog_host_info`, so host tags with several values do work.
+The meaning is in the catalog's `TagKeys.Repeated`, which an export did not carry. Neither did it carry the notes behind the warnings `rejected:` and `expired:`, or the records that sampled deltas.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, an export also leaves behind the tenant's other notes: `Samplings` (so `increase` of a record that sampled deltas answers, wrongly, where it got 422), `Rejections` and `FormerRules` (so short history has no `rejected:` or `expired:` warning).
+`GET /api/v1/notes` gives those. An export writes them beside its blocks, and an import reads them there, or asks a source that is Tidemark. It posts them before the samples.
 
-Fix: write the notes beside the blocks, and have `import` post them as `restoreNotes` does.
+The keys need only the `write` scope, since any sender could have caused them. The other notes can make queries fail for good, so they go by the administrator's route, and an import without that token says so and exits with 3.
+
+A source's token that has a selector may not read the notes, so its import has none.
+
+## The test
+
+`TestACopyOfATenantKnowsWhichOfItsTagsHaveSeveralValues` and `TestACopyOfATenantKeepsItsWarnings` in `test/cluster`.

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-An import merges the series of Thanos's blocks that differ only in a label which it leaves out. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,8 +15,14 @@ Two sources have the counter `orders_total{instance="localhost:9100"}` for the s
 
 ## The cause
 
-Sure. `Folder.DropExternalLabel` and `Thanos.externalLabels` in `internal/transfer/promdir/thanos.go` take the label away before `CheckApart` and `origins.note` compute a series' origin, and `CheckFolder` runs that check only if a series' own label hides an external one. Mimir's `__org_id__` is guarded, and Thanos's `tenant_id` is not.
+`--label NAME=` took the label away before anything checked that the series stay apart. And every external label that began with two underscores was taken for a note of the store's.
 
-By reading, a replica label such as `__prometheus_replica__` is dropped too, even if it is the tenant's `ha_replica_label`, so counts over time double.
+## The fix
 
-Fix: compute the origin from all of a block's labels but the store's known notes, and refuse when two origins overlap in time with other timestamps.
+Only the five notes that Cortex and Mimir are known to write are left out. So `__cluster__` and `__prometheus_replica__` stay, as the manual says.
+
+If the blocks differ in a dropped label, `CheckDropped` compares each two series that would become one, in the time that they share. Thanos Receive's replicas have samples in common and agree on them, and may be merged. Any other two are refused before anything is sent. That reads such blocks twice.
+
+## The test
+
+`TestALabelIsDroppedOnlyIfThatMergesNoTwoSeries` and `TestOnlyAStoresOwnNotesAreLeftOutOfItsExternalLabels` in `internal/transfer`.

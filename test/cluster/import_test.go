@@ -61,6 +61,16 @@ func readBalancer(t *testing.T, usual *localcluster.Node, pick func(nthRead int6
 // An import breaks off. The operator deletes the half-filled tenant, to start afresh, and runs the same command.
 func TestAnImportIntoALaterTenantOfTheNameCopiesEverything(t *testing.T) {
 	t.Parallel()
+	importAgainAfter(t, "tenant delete a --yes")
+}
+
+// E313
+func TestAnImportCopiesAgainWhatWasDeletedSinceItBrokeOff(t *testing.T) {
+	t.Parallel()
+	importAgainAfter(t, "delete --tenant a x --yes")
+}
+
+func importAgainAfter(t *testing.T, command string) {
 	n := start(t, 1).Nodes[0]
 	writeHourly(t, n, 300)
 	source := readBalancer(t, n, func(nth int64) *localcluster.Node {
@@ -71,7 +81,7 @@ func TestAnImportIntoALaterTenantOfTheNameCopiesEverything(t *testing.T) {
 	})
 	cache, line := t.TempDir(), "import --tenant a "+source+"/api/v1/read"
 	require.Equal(t, 1, runWithCache(t, n, cache, line))
-	require.Zero(t, runWithCache(t, n, cache, "tenant delete a --yes"))
+	require.Zero(t, runWithCache(t, n, cache, command))
 
 	require.Zero(t, runWithCache(t, n, cache, line))
 	require.Equal(t, 300, pointsIn(t, n, "a", "x[15d]"))

@@ -16,12 +16,12 @@ func (s server) adoptNotes(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "the body must be a tenant's notes from a backup: %v", err)
 		return
 	}
-	if !s.current(w, r) {
-		return
-	}
-	t, ok := s.catalog.Tenant(r.PathValue("id"))
+	s.adopt(w, r, r.PathValue("id"), notes)
+}
+
+func (s server) adopt(w http.ResponseWriter, r *http.Request, id string, notes catalog.Notes) {
+	t, ok := s.currentTenant(w, r, id)
 	if !ok {
-		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", r.PathValue("id"))
 		return
 	}
 	err := s.catalog.RestoreNotes(r.Context(), t, notes, s.date.Now().UnixMilli())

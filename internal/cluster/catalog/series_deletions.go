@@ -4,6 +4,8 @@ package catalog
 type BeginDeletion struct {
 	ID     uint64 `json:"id"`
 	Tenant string `json:"tenant"`
+	// Asked, from cluster version 12, says that no retention rule made it.
+	Asked bool `json:"asked,omitempty"`
 }
 
 func (s *state) beginDeletion(c BeginDeletion) error {
@@ -13,6 +15,9 @@ func (s *state) beginDeletion(c BeginDeletion) error {
 	}
 	d := &record.Deletions
 	d.Steps, d.Last = d.Steps+1, c.ID
+	if c.Asked {
+		d.Asked++
+	}
 	return s.setTenant(c.Tenant, record)
 }
 

@@ -197,7 +197,8 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
 	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
 	if err == nil {
-		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &catalog.BeginDeletion{ID: d.ID, Tenant: t.ID}})
+		begin := catalog.BeginDeletion{ID: d.ID, Tenant: t.ID, Asked: d.Rule == nil && s.cfg.ClusterVersion().WritesV11()}
+		err = s.cfg.Catalog.Apply(ctx, catalog.Change{BeginDeletion: &begin})
 	}
 	if err != nil {
 		return err

@@ -23,11 +23,12 @@ type Thanos struct {
 // tenantLabel names the tenant that a block of Cortex or Mimir belongs to.
 const tenantLabel = "__org_id__"
 
-// externalLabels leaves out the names that begin with two underscores. Those are the store's own notes, such as the shard of
-// its compactor, unless they tell a pair apart.
+// externalLabels leaves out the store's own notes, which say how it has laid out the blocks of one source.
 func (t Thanos) externalLabels() labels.Labels {
 	kept := maps.Clone(t.Labels)
-	maps.DeleteFunc(kept, func(name, _ string) bool { return strings.HasPrefix(name, "__") && name != "__replica__" })
+	for _, note := range []string{tenantLabel, "__compactor_shard_id__", "__ingester_id__", "__shard_id__", "__out_of_order__"} {
+		delete(kept, note)
+	}
 	return labels.FromMap(kept)
 }
 
@@ -35,13 +36,6 @@ func (t Thanos) externalLabels() labels.Labels {
 func isMarkedForDeletion(dir string) bool {
 	const mark = "deletion-mark.json"
 	return exists(filepath.Join(dir, mark)) || exists(filepath.Join(filepath.Dir(dir), "markers", filepath.Base(dir)+"-"+mark))
-}
-
-// DropExternalLabel keeps a label of the blocks' meta.json off their series.
-func (f *Folder) DropExternalLabel(name string) {
-	for _, b := range f.Blocks {
-		delete(b.Thanos.Labels, name)
-	}
 }
 
 // checkThanos returns an error if reading the folder's blocks would mix tenants, or pass over a part of the history.
