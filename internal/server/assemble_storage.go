@@ -51,7 +51,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		},
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
-				return t.Settings.Retention()
+				return t.KeptFor()
 			}
 			return 0
 		},

@@ -141,6 +141,8 @@ func (v survey) latest(partitions ...model.Partition) (at int64) {
 type Status struct {
 	// At is the time of the latest recovery of any partition, in Unix milliseconds.
 	At int64 `json:"at"`
+	// RecoveredAt has that of each partition that has had one.
+	RecoveredAt map[model.Partition]int64 `json:"-"`
 	// SetAside has the lists that are set aside, by partition.
 	SetAside map[model.Partition][]shard.Aside `json:"set_aside"`
 	// Pending, unless it is empty, says why there may be more.
@@ -149,10 +151,13 @@ type Status struct {
 
 // Status says what a restore from the bucket has to load before the recoveries can end.
 func (s *Service) Status(ctx context.Context) Status {
-	status := Status{SetAside: map[model.Partition][]shard.Aside{}}
+	status := Status{SetAside: map[model.Partition][]shard.Aside{}, RecoveredAt: map[model.Partition]int64{}}
 	all := s.allPartitions()
 	found := s.survey(ctx, all, "")
 	for p, r := range found.replies {
+		if r.RecoveredAt != 0 {
+			status.RecoveredAt[p] = r.RecoveredAt
+		}
 		if len(r.Asides) > 0 {
 			status.SetAside[p] = r.Asides
 		}
