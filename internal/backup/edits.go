@@ -206,6 +206,34 @@ func (r *restore) saveBaseline(ctx context.Context, id string) error {
 		base.Version-- // It has not had all of this backup, so a restore with the key must not take what it lacks for a removal.
 	}
 	r.note(func() { maps.Copy(base.Sums, r.baselines[id]) })
+	return r.putBaseline(ctx, id, base)
+}
+
+// saveSettingsBaseline must follow the loading of a tenant's settings at once. From then on a setting that differs counts as
+// an edit, also for the next run of this restore. All else is judged as before, since the tenant has yet to get that.
+func (r *restore) saveSettingsBaseline(ctx context.Context, id string) error {
+	l := r.lineages[id]
+	if l.isSame || l.follows {
+		return nil
+	}
+	source := r.Catalog.InitialCluster.Cluster.ID
+	base, known := r.here.BaselineFrom(id, source)
+	if !known {
+		base = catalog.Baseline{Cluster: source, Began: r.Began.UnixMilli()} // No backup is as old as its version.
+	}
+	base.Sums, base.Earlier = catalog.Sums{}, nil
+	maps.Copy(base.Sums, l.baseline)
+	maps.DeleteFunc(base.Sums, func(item catalog.Item, _ uint64) bool { return item.IsSetting() })
+	for item, sum := range r.Catalog.SumsOf(id) {
+		if item.IsSetting() {
+			base.Sums[item] = sum
+		}
+	}
+	r.note(func() { maps.Copy(base.Sums, r.baselines[id]) })
+	return r.putBaseline(ctx, id, base)
+}
+
+func (r *restore) putBaseline(ctx context.Context, id string, base catalog.Baseline) error {
 	body, err := json.Marshal(base)
 	if err == nil {
 		err = send(ctx, r.to, http.MethodPut, "/admin/backup/baselines/"+pathSegment(id), body)

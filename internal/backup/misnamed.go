@@ -22,11 +22,21 @@ func namesSeries(name string) bool {
 func (r *restore) noteNaming(ctx context.Context, id string, now tenant.Settings) {
 	before, existed := r.here.SettingsOf(id)
 	changed := slices.DeleteFunc(tenant.SettingNames(), func(name string) bool { return !namesSeries(name) || !before.Copy(name, &now) })
-	if !existed || len(changed) == 0 || r.lineages[id].follows || r.isKnownEmpty(ctx, id) {
+	if !existed || len(changed) == 0 || r.lineages[id].follows || r.hasNo(ctx, id, `{__name__!=""}`) {
+		return
+	}
+	changed = slices.DeleteFunc(changed, func(name string) bool {
+		if strings.HasPrefix(name, "datadog_") {
+			// An Agent's series have a host, and most lack the label that Prometheus gives to all.
+			return r.hasNo(ctx, id, `{host!=""}`, `{__name__!="",instance=""}`)
+		}
+		return name == "otlp_scope_version_label" && before.OTLPScopeLabels && r.hasNo(ctx, id, `{otel_scope_name!=""}`, `{otel_scope_version!=""}`)
+	})
+	if len(changed) == 0 {
 		return
 	}
 	r.leaveOut("the renaming of the series that tenant %s had before the restore changed its %s; their points keep their labels, "+
-		"so a pair may count twice in that time (see \"Senders that came too early\" in docs/backup.md)",
+		"so a selector may miss them, or a pair may count twice in that time (see \"Senders that came too early\" in docs/backup.md)",
 		id, strings.Join(changed, ", "))
 	if slices.Contains(changed, "ha_replica_label") && now.HAReplicaLabel != "" {
 		r.awaitPairs(ctx, id, now.HAReplicaLabel)
@@ -52,10 +62,12 @@ func (r *restore) awaitPairs(ctx context.Context, id, replicaLabel string) {
 	}
 }
 
-func (r *restore) isKnownEmpty(ctx context.Context, id string) bool {
+// hasNo reports whether a tenant is known to have no series that some selectors match.
+func (r *restore) hasNo(ctx context.Context, id string, selectors ...string) bool {
 	var names struct {
 		Data     []string
 		Tidemark struct{ Complete bool }
 	}
-	return get(ctx, r.to.As(id), "/api/v1/labels", &names) == nil && names.Tidemark.Complete && len(names.Data) == 0
+	path := "/api/v1/labels?" + url.Values{"match[]": selectors}.Encode()
+	return get(ctx, r.to.As(id), path, &names) == nil && names.Tidemark.Complete && len(names.Data) == 0
 }

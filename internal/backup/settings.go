@@ -165,8 +165,10 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	if len(tenants) > 0 {
 		r.spareDropRules(tenant.Template, o, r.catalog.Template().MetricRelabelConfigs, here.MetricRelabelConfigs)
 	}
-	_, err := r.change(ctx, tenant.Template, o)
-	return err
+	if _, err := r.change(ctx, tenant.Template, o); err != nil {
+		return err
+	}
+	return r.saveSettingsBaseline(ctx, tenant.Template)
 }
 
 // restoreSettings gives a tenant its settings from the backup. If it already has a larger
@@ -223,6 +225,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant
 		r.note(func() { delete(r.configured, t.ID) })
 	}
 	if err == nil {
+		err = r.saveSettingsBaseline(ctx, t.ID)
 		r.noteNaming(ctx, t.ID, now)
 	}
 	return now, err

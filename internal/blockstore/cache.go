@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/bucket"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 	maxShortPieces = 32 << 10
 	diskBlockBytes = 4 << 10
 
-	// A reader waits for maxWait. Once the bucket has failed one, the others do not wait at all
-	// until a piece arrives or failFastFor has passed, so that queries do not pile up behind it.
+	// A reader waits until the bucket has sent this node nothing for maxWait. Once the bucket has failed one, the others do not wait at all
+	// until it answers promptly or failFastFor has passed, so that queries do not pile up behind it.
 	maxWait     = 3 * time.Second
 	failFastFor = 10 * time.Second
 )
@@ -67,44 +68,49 @@ func (b *Block) readAcross(p []byte, offset int64, read func(id pieceID, p []byt
 }
 
 func (b *Block) readPieces(p []byte, offset int64) (int, error) {
-	return b.readAcross(p, offset, func(id pieceID, p []byte, offset int64) error {
-		f, ok := b.store.pieces.Get(id)
+	return b.readAcross(p, offset, b.store.readPiece)
+}
+
+func (s *Store) readPiece(id pieceID, p []byte, offset int64) error {
+	f, ok := s.pieces.Get(id)
+	if !ok {
+		data, ok := s.loose.Get(id)
 		if !ok {
 			return &Miss{id}
 		}
-		n, err := f.ReadAt(p, offset)
-		switch {
-		case n == len(p):
-			return nil
-		case f.discarded.Load():
-			return &Miss{id}
+		copy(p, data[offset:])
+		return nil
+	}
+	n, err := f.ReadAt(p, offset)
+	switch {
+	case n == len(p):
+		return nil
+	case f.discarded.Load():
+		return &Miss{id}
+	}
+	s.pieces.Remove(id)
+	return fmt.Errorf("%w: reading the cache: %v", ErrUnavailable, err)
+}
+
+// ReadFetching is ReadAt, but has each piece that it misses fetched, and goes on from there. So it needs only one in the cache at a time.
+func (b *Block) ReadFetching(p []byte, offset int64, fetch func(*Miss) error) (int, error) {
+	for done := 0; ; {
+		n, err := b.ReadAt(p[done:], offset+int64(done))
+		done += n
+		miss, missed := errors.AsType[*Miss](err)
+		if !missed {
+			return done, err
 		}
-		b.store.pieces.Remove(id)
-		return fmt.Errorf("%w: reading the cache: %v", ErrUnavailable, err)
-	})
+		if err := fetch(miss); err != nil {
+			return done, err
+		}
+	}
 }
 
 // DropPieces empties the cache of this block, so that pieces that have turned out to be damaged are fetched again.
 func (b *Block) DropPieces() {
 	for i := int64(0); i*pieceBytes < b.Size; i++ {
-		b.store.pieces.Remove(pieceID{b, i})
-	}
-}
-
-func (s *Store) evictPiece(id pieceID, f *file) {
-	_, length := id.bounds()
-	s.metrics.cacheBytes.Sub(float64(length))
-	s.cacheRoom.Add(id.diskBytes())
-	f.discard()
-}
-
-// makeRoom takes room in the cache, from the pieces that were read longest ago if need be.
-func (s *Store) makeRoom(bytes int64) {
-	s.cacheRoom.Add(-bytes)
-	for s.cacheRoom.Load() < 0 {
-		if _, _, ok := s.pieces.RemoveOldest(); !ok {
-			return
-		}
+		b.store.dropPiece(pieceID{b, i})
 	}
 }
 
@@ -116,7 +122,7 @@ type fetch struct {
 }
 
 // Fetch brings the pieces that some reads have missed into the cache, all at once. It fails
-// with ErrUnavailable if the bucket fails, or sends none of them for a few seconds.
+// with ErrUnavailable if the bucket fails, or sends nothing for a few seconds.
 func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 	began := s.cfg.Clock.Mono()
 	if int64(began) < s.failFastUntil.Load() && len(misses) > 0 {
@@ -155,6 +161,11 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 			pending = pending[1:]
 			timeout.Reset(maxWait)
 		case <-timeout.C:
+			// The fetches share the link, so none may end until nearly all do.
+			if silence := time.Since(s.opened) - time.Duration(s.heardAt.Load()); silence < maxWait {
+				timeout.Reset(maxWait - silence)
+				continue
+			}
 			s.failFast(s.cfg.Clock.Mono())
 			return fmt.Errorf("%w: the bucket is not answering", ErrUnavailable)
 		case <-ctx.Done():
@@ -196,37 +207,24 @@ func (s *Store) startFetch(id pieceID) *fetch {
 }
 
 func (s *Store) fetchPiece(id pieceID, began time.Duration) error {
-	if s.pieces.Contains(id) {
+	if s.pieces.Contains(id) || s.loose.Contains(id) {
 		return nil
 	}
 	offset, length := id.bounds()
-	data, err := id.block.readBucket(s.running, offset, length)
-	// A missing object is no fault of the bucket's: a replica that is behind may ask for one that has been replaced.
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %v", ErrNotInBucket, err)
-	}
-	if err != nil {
+	data, err := id.block.readBucketTelling(s.running, offset, length, func() {
+		if s.cfg.Clock.Mono()-began < maxWait {
+			s.failFastUntil.Store(0)
+		}
+	})
+	// What is wrong with one object is no fault of the bucket's, and must cost no other reader anything. A replica that is
+	// behind may ask for one that has been replaced, and a store refuses one that it has archived.
+	switch {
+	case err == nil:
+		s.keep(id, data)
+	case showsLoss(err):
+		return fmt.Errorf("%w: %s is missing or cut short: %v", ErrNotInBucket, id.block.Name, err)
+	case !bucket.MayHideAbsence(err):
 		s.failFast(began)
-		return err
 	}
-	if s.cfg.Clock.Mono()-began < maxWait {
-		s.failFastUntil.Store(0)
-	}
-	f := s.newFile(id.block.Name)
-	out, err := f.dir.Create(f.name)
-	if err != nil {
-		return err
-	}
-	_, err = out.Write(data)
-	if err := errors.Join(err, out.Close()); err != nil {
-		f.discard()
-		return err
-	}
-	s.metrics.cacheBytes.Add(float64(length))
-	s.makeRoom(id.diskBytes())
-	s.pieces.Add(id, f)
-	if id.block.released.Load() {
-		s.pieces.Remove(id)
-	}
-	return nil
+	return err
 }

@@ -25,6 +25,19 @@ func (s *Store) newFile(block string) *file {
 	return &file{store: s, dir: s.cfg.FS, name: fmt.Sprintf("%s.%d", block, s.files.Add(1)), owned: true}
 }
 
+// write makes the file, or leaves none.
+func (f *file) write(data []byte) error {
+	out, err := f.dir.Create(f.name)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(data)
+	if err = errors.Join(err, out.Close()); err != nil {
+		f.discard()
+	}
+	return err
+}
+
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	for !f.discarded.Load() {
 		open, err := f.open()

@@ -13,7 +13,7 @@
 //     the checksums of the pages in them.
 //   - Nothing in the store's own folder is needed after a restart. A copy that must
 //     survive one is moved into its replica's snapshot with [Block.MoveTo].
-//   - The number of open files and the size of the cache are bounded.
+//   - The number of open files and the size of the cache are bounded, and the cache gives way as the disk fills.
 package blockstore
 
 import (
@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,10 +79,14 @@ type Store struct {
 	stop    context.CancelFunc
 	open    *lru.Cache[*file, vfs.File]
 	pieces  *lru.Cache[pieceID, *file]
-	files   atomic.Uint64 // counts the files made, to give each its own name
-	fetches chan struct{} // has an element for each piece being fetched
-	// cacheRoom is how many more bytes of the disk the pieces may take.
-	cacheRoom atomic.Int64
+	loose   *lru.Cache[pieceID, []byte] // the pieces that the disk has no room for
+	files   atomic.Uint64               // counts the files made, to give each its own name
+	fetches chan struct{}               // has an element for each piece being fetched
+	// cachedBytes is what the pieces take of the disk.
+	cachedBytes atomic.Int64
+	// heardAt is how long after opened the bucket last sent some of a block.
+	opened  time.Time
+	heardAt atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
 	retainedBytes atomic.Int64
@@ -117,6 +122,7 @@ func New(cfg Config) (*Store, error) {
 	}
 	s := &Store{
 		cfg:         cfg,
+		opened:      time.Now(),
 		checkingFit: semaphore.NewWeighted(1),
 		fetches:     make(chan struct{}, maxFetches),
 		partitions:  map[model.Partition]*Partition{},
@@ -126,9 +132,9 @@ func New(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	cacheBytes := max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))
-	s.cacheRoom.Store(cacheBytes)
-	s.pieces, err = lru.NewWithEvict(int(cacheBytes/pieceBytes)+maxShortPieces, s.evictPiece)
+	s.cfg.CacheBytes = max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))
+	s.loose, _ = lru.New[pieceID, []byte](maxLoosePieces) // The size is valid.
+	s.pieces, err = lru.NewWithEvict(int(s.cfg.CacheBytes/pieceBytes)+maxShortPieces, s.evictPiece)
 	if err != nil {
 		return nil, err
 	}

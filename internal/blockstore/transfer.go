@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,8 @@ const (
 	// Whole blocks are copied in ranges of transferBytes, and each request has requestTimeout.
 	transferBytes  = 4 << 20
 	requestTimeout = 20 * time.Second
+	// A read from the bucket has that time for each progressBytes, since many may share a slow link.
+	progressBytes = 16 << 10
 )
 
 // ErrWrongHash says that a whole copy of a block was read, and is damaged.
@@ -45,20 +48,34 @@ func PartitionFolder(cluster uint64, p model.Partition) string {
 func (p *Partition) folder() string { return PartitionFolder(p.store.cfg.Cluster, p.id) }
 
 func (b *Block) readBucket(ctx context.Context, offset, length int64) ([]byte, error) {
+	return b.readBucketTelling(ctx, offset, length, func() {})
+}
+
+// readBucketTelling calls arrived for each progressBytes.
+func (b *Block) readBucketTelling(caller context.Context, offset, length int64, arrived func()) ([]byte, error) {
 	s := b.store
 	if !s.HasBucket() {
 		return nil, errNoBucket
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(caller)
+	defer cancel(nil)
+	stall := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stall.Stop()
 	data := make([]byte, length)
 	body, err := s.cfg.Bucket.Get(ctx, path.Join(b.partition.folder(), b.Name), offset, length)
 	if err == nil {
-		_, err = io.ReadFull(body, data)
+		for part := range slices.Chunk(data, progressBytes) {
+			if _, err = io.ReadFull(body, part); err != nil {
+				break
+			}
+			stall.Reset(requestTimeout)
+			s.heardAt.Store(int64(time.Since(s.opened)))
+			arrived()
+		}
 		_ = body.Close()
 	}
-	if s.metrics.request(ctx, "get", err) != nil {
-		return nil, err
+	if s.metrics.request(caller, "get", err) != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	s.metrics.transferredBytes.WithLabelValues("from_bucket").Add(float64(length))
 	return data, nil
@@ -248,7 +265,7 @@ func (b *Block) ConfirmUpload(ctx context.Context) error {
 	}
 	_, err := b.readBucket(ctx, b.Size-1, 1)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case showsLoss(err):
 		return fmt.Errorf("%w: %s; check that every node has the same --bucket", ErrNotInBucket, b.Name)
 	case err != nil:
 		return fmt.Errorf("%w: looking for %s in the bucket: %w", ErrUnavailable, b.Name, err)

@@ -65,7 +65,9 @@ func (b s3) get(ctx context.Context, name string, offset, length int64) (io.Read
 		}
 	}
 	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
-	if err != nil {
+	if minio.ToErrorResponse(err).Code == "InvalidRange" {
+		return http.NoBody, Absent, nil // The object ends before the range, and so does what a folder gives.
+	} else if err != nil {
 		return nil, Absent, b.explain(name, err)
 	}
 	isPage := strings.HasPrefix(header.Get("Content-Type"), "text/html")

@@ -73,6 +73,7 @@ func TestOnlyS3sOwnWordSaysThatAnObjectIsMissingOrShort(t *testing.T) {
 	}{
 		"NoSuchKey":           {answer(404, "<Error><Code>NoSuchKey</Code></Error>"), true},
 		"a short object":      {answer(206, "ab", "Content-Range: bytes 0-1/2"), true},
+		"an empty object":     {answer(416, "<Error><Code>InvalidRange</Code></Error>"), true},
 		"a plain 404":         {answer(404, "no route to a backend"), false},
 		"an empty 404":        {answer(404, ""), false},
 		"a 404 in HTML":       {answer(404, "<html><body>Not Found</body></html>"), false},

@@ -76,10 +76,7 @@ func (r *read) coverLoss(l loss, partitions ...model.Partition) {
 	if l.newest() < r.cutoff() || (!l.isFinal && r.tenant.IsMended(l.At)) {
 		return
 	}
-	// A block that is given up takes no recent points, so it gives no reason to doubt a page.
-	if l.To == 0 {
-		r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, l.At)
-	}
+	r.coverage.LatestRecovery = max(r.coverage.LatestRecovery, l.At)
 	if r.acceptsLoss(l.At) {
 		return
 	}

@@ -132,7 +132,7 @@ func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader lead
 		)
 	}
 	n.compactor = compactor.New(compactor.Config{
-		Replicas: n.replicas, Claim: leader.claim, Memory: n.cfg.MemoryBytes,
+		Replicas: n.replicas, Blocks: blocks, Claim: leader.claim, Memory: n.cfg.MemoryBytes,
 		Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)

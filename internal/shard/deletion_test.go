@@ -271,3 +271,53 @@ func TestDeletingWithoutPauseLeavesFewBlocksAndFewTombstones(t *testing.T) {
 		require.Less(t, len(sh.tombstones().after(sh.served.Purged)), 8, "after deletion %d", i)
 	}
 }
+
+// G120: the leader has long evicted the series, and so does not name it.
+func TestAReplicaEmptiesTheForgottenSeriesThatItsLeaderHasNotNamed(t *testing.T) {
+	for _, snapshotFirst := range []bool{false, true} {
+		blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+		s := New(Config{Blocks: blocks})
+		sh := openShard(t, s, 0, dir, nil)
+		write := func(user string, at int64) {
+			sh.Append("a", Origin{At: at}, []model.Series{point("a", at, 1, "__name__", "logins", "user", user)})
+		}
+		write("secret", start)
+		write("back", start)
+		write("other", start)
+		now := start + lingerTime.Milliseconds() + 60_000
+		sh.Forget(now)
+		sh.Delete(&Deletion{ID: 1, Tenant: "a", MinT: math.MinInt64, MaxT: math.MaxInt64, Selectors: [][]*labels.Matcher{
+			{labels.MustNewMatcher(labels.MatchRegexp, "user", "secret|back")},
+		}})
+		write("back", now)
+		requireGone := func() {
+			users, err := s.LabelValues(t.Context(), everything("a"), "user")
+			require.NoError(t, err)
+			require.Equal(t, []string{"back", "other"}, users)
+		}
+		if !snapshotFirst {
+			requireGone()
+		}
+		snapshotNow(t, sh)
+		requireGone()
+		settleBlocks(t, sh, now)
+		state, _ := snapshotNow(t, sh)
+		requireGone()
+		require.False(t, mentions(t, sh, state, "secret"))
+	}
+}
+
+// G120
+func TestADeletedSeriesThatHadExpiredIsNotListedOnceTheRetentionIsRaised(t *testing.T) {
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	retention := 24 * time.Hour
+	s := New(Config{Blocks: blocks, Clock: &fixedClock{start}, Retention: func(string) time.Duration { return retention }})
+	sh := openShard(t, s, 0, dir, nil)
+	sh.Append("a", Origin{At: start}, []model.Series{point("a", start-3*day, 1, "__name__", "logins")})
+	sh.Forget(start)
+	require.NoError(t, deleteNow(t, sh, 1, everything("a", "__name__", "logins")))
+	retention *= 15
+	metrics, err := s.LabelValues(t.Context(), everything("a"), "__name__")
+	require.NoError(t, err)
+	require.Empty(t, metrics)
+}

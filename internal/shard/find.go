@@ -66,6 +66,8 @@ type Selection struct {
 	// beforeLatest is how many more points Latest keeps.
 	beforeLatest  int
 	withoutBlocks bool
+	// forDeletion also finds the series that have expired, since a longer retention would show those again.
+	forDeletion bool
 	// passOver, if set, is told of the blocks whose points are only in the bucket, or lost, and those are not read.
 	passOver func(*block.Meta)
 	// narrow has a read hold only the heads' points that lie in its span, so that a shorter span takes less memory.
@@ -127,6 +129,9 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := cmp.Or(sel.Retention, s.cfg.Retention(sel.Tenant))
+	if sel.forDeletion {
+		retention = 0
+	}
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {
@@ -162,7 +167,9 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	if err != nil || !f.viewed {
 		return f, err
 	}
-	err = f.lookUp(ctx)
+	if err = f.finishDeletions(ctx); err == nil {
+		err = f.lookUp(ctx)
+	}
 	if err == nil && sel.Room != nil {
 		err = sel.Room(f.matched())
 	}
@@ -320,7 +327,7 @@ func (f *finder) searchIndexes(ctx context.Context, i int, search indexSearch) e
 	var missed misses
 	searched := map[*sealedBlock]bool{}
 	for p.evictedMaxT.Load() >= p.minT {
-		again, err := p.settle(ctx, &missed, f.searchIndexesOnce(p, &missed, searched, search))
+		again, err := p.settle(ctx, &missed, f.searchIndexesOnce(ctx, p, &missed, searched, search))
 		if !again {
 			return err
 		}
@@ -328,7 +335,7 @@ func (f *finder) searchIndexes(ctx context.Context, i int, search indexSearch) e
 	return nil
 }
 
-func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched map[*sealedBlock]bool, search indexSearch) error {
+func (f *finder) searchIndexesOnce(ctx context.Context, p *selectedShard, missed *misses, searched map[*sealedBlock]bool, search indexSearch) error {
 	var t tenant
 	p.mu.RLock()
 	closed := p.closed
@@ -351,7 +358,7 @@ func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched ma
 		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.skips(b) {
 			continue
 		}
-		index, err := b.open()
+		index, err := missed.open(ctx, p.Shard, b, b.open)
 		if err == nil && b.LossRecord && !p.tombstones.haveDeletedTenant(b.Meta, t.number) {
 			err = checkUnknownLoss(index, t.number)
 		}

@@ -110,17 +110,11 @@ type cachedReader struct {
 }
 
 func (r cachedReader) ReadAt(p []byte, offset int64) (int, error) {
-	for {
-		n, err := r.block.ReadAt(p, offset)
-		miss, missed := errors.AsType[*blockstore.Miss](err)
-		if !missed {
-			return n, err
-		}
-		if err := r.store.Fetch(r.ctx, []*blockstore.Miss{miss}); err != nil {
-			// The cache fails for a while after any outage, and when the disk is full.
-			return r.block.Stream(r.ctx).ReadAt(p, offset)
-		}
+	n, err := r.block.ReadFetching(p, offset, func(miss *blockstore.Miss) error { return r.store.Fetch(r.ctx, []*blockstore.Miss{miss}) })
+	if errors.Is(err, blockstore.ErrUnavailable) || r.ctx.Err() != nil {
+		return r.block.Stream(r.ctx).ReadAt(p, offset) // The cache fails for a while after any outage.
 	}
+	return n, err
 }
 
 // firstValues finds what the earlier blocks have for the points of one tenant's series.

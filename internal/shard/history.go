@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync/atomic"
 	"weak"
@@ -215,64 +214,4 @@ func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error 
 		}
 	}
 	return nil
-}
-
-// A Yielder is a context that holds a share of the processors. A read calls Yield before it
-// waits for the bucket, and Err afterwards, which may take the share back.
-type Yielder interface {
-	context.Context
-	Yield()
-}
-
-// misses gathers what a read needs from the bucket, so that it waits once for all blocks and not once for each.
-type misses struct {
-	pieces []*blockstore.Miss
-	// damaged are the blocks whose copies here this read has dropped. Each gets one more try, since the bucket may have a good one.
-	damaged []*sealedBlock
-	retry   bool
-}
-
-// note takes the error of reading a block, and returns it unless another attempt may do better.
-func (m *misses) note(sh *Shard, h *history, b *sealedBlock, err error) error {
-	miss, missed := errors.AsType[*blockstore.Miss](err)
-	damaged := h.InBucket && errors.Is(err, ErrDamaged)
-	err = sh.explain(h, b, err)
-	switch {
-	case missed:
-		m.pieces = append(m.pieces, miss)
-	case damaged && !slices.Contains(m.damaged, b):
-		m.damaged = append(m.damaged, b)
-	default:
-		return err
-	}
-	m.retry = true
-	return nil
-}
-
-// settle ends one attempt at a read, and reports whether another must follow: because
-// a file was replaced meanwhile, or because pieces of blocks have now been fetched.
-func (sh *Shard) settle(ctx context.Context, missed *misses, err error) (again bool, _ error) {
-	attempt := *missed
-	*missed = misses{}
-	if err == nil && attempt.retry {
-		if y, ok := ctx.(Yielder); ok {
-			y.Yield()
-		}
-		err = sh.store.cfg.Blocks.Fetch(ctx, attempt.pieces)
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err == nil {
-			missed.damaged = attempt.damaged
-			return true, nil
-		}
-	}
-	switch {
-	case errors.Is(err, fs.ErrClosed):
-		return true, nil
-	case errors.Is(err, blockstore.ErrUnavailable):
-		sh.store.metrics.unavailable.Inc()
-		return false, &Unreadable{Partition: sh.partition, err: err}
-	}
-	return false, sh.reportDamage(err)
 }

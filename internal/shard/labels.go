@@ -88,6 +88,9 @@ func (l *lister) gatherFromIndexes(ctx context.Context, s *Store, sel Selection)
 	if len(l.shards) == 0 {
 		return nil
 	}
+	if err := l.finishDeletions(ctx); err != nil {
+		return err
+	}
 	if l.kept != nil {
 		err = l.addKept(ctx)
 	} else {

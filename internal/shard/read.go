@@ -266,7 +266,7 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 		minT = max(minT, timeOfLatest(r.recent.T, min(maxT, f.sel.FirstInstant), 0))
 	}
 	r.begin(p.tenant, l.key)
-	if err := r.readBlocks(p.Shard, served, &f.sel, l.lifetime, minT); err != nil {
+	if err := r.readBlocks(ctx, p.Shard, served, &f.sel, l.lifetime, minT); err != nil {
 		return err
 	}
 	if err := r.readChunkFiles(&r.points, files, minT, maxT); err != nil {
@@ -369,7 +369,7 @@ func (r *reader) nextCursor() *table.Cursor {
 
 // readBlocks goes on past a block that is not in the cache, and notes it in r.missed.
 func (r *reader) readBlocks(
-	sh *Shard, served *history, sel *Selection, lifetime seriestable.Lifetime, minT int64,
+	ctx context.Context, sh *Shard, served *history, sel *Selection, lifetime seriestable.Lifetime, minT int64,
 ) error {
 	maxT := r.maxT
 	first, last := lifetime.Bounds()
@@ -386,7 +386,7 @@ func (r *reader) readBlocks(
 			continue
 		}
 		from := r.points.Len()
-		t, err := known.open()
+		t, err := r.missed.open(ctx, sh, b, known.open)
 		done := b.LossRecord
 		if err == nil && b.LossRecord {
 			err = checkLoss(cursor, t, r.key, minT, maxT)

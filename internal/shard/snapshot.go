@@ -34,6 +34,7 @@ type snapshot struct {
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
 	served     *history
 	tombstones tombstones
+	unmatched  []*unmatched
 	lateHalves lateHalves
 
 	next    files
@@ -61,7 +62,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 		c.period = sh.period
 		c.logged = sh.logged
 		c.lineage = sh.lineage
-		c.tombstones = sh.tombstones()
+		c.tombstones, c.unmatched = sh.tombstones(), sh.unmatchedSeries()
 		c.served = sh.acquire(sh.served.List)
 		superseded = sh.captured
 		sh.captured = c.served
@@ -180,6 +181,9 @@ func (c *snapshot) guard(ctx context.Context, kind string, do func(context.Conte
 }
 
 func (c *snapshot) writeFiles(ctx context.Context) error {
+	if err := c.finishDeletions(ctx); err != nil {
+		return err
+	}
 	c.dropSealedFiles()
 	c.chooseEvictions()
 	if err := c.writeLabels(); err != nil {

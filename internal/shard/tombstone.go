@@ -146,7 +146,7 @@ func (sh *Shard) tombstones() tombstones {
 // Prepare readies a deletion for the log, on the leader, and must not be called again until that one is applied or lost.
 // It fills in d.Serials. Matching may take long, so it is done once here, and not by every replica as it applies the entry.
 // A deletion that has been applied already is emptied, so that it does nothing the second time.
-func (sh *Shard) Prepare(ctx context.Context, d *Deletion) error {
+func (sh *Shard) Prepare(ctx context.Context, d *Deletion) (err error) {
 	logged, _ := sh.lists()
 	own := sh.tombstones().overlapping(d.Tenant, math.MinInt64, math.MaxInt64)
 	size := d.size()
@@ -160,39 +160,45 @@ func (sh *Shard) Prepare(ctx context.Context, d *Deletion) error {
 	if size > maxTombstoneSize || own.unpurged(logged) >= maxUnpurged {
 		return ErrTooManyDeletions
 	}
-	for _, selector := range d.storedSelectors() {
-		if err := sh.findSerials(ctx, d, selector); err != nil {
-			return err
-		}
-		slices.Sort(d.Serials)
-		d.Serials = slices.Compact(d.Serials)
-	}
-	return nil
+	// Other replicas may not have evicted the series of the index files yet.
+	d.Serials, err = sh.findSerials(ctx, d, true)
+	return err
 }
 
-// findSerials also searches the index files, since other replicas may not have evicted those series yet.
-func (sh *Shard) findSerials(ctx context.Context, d *Deletion, selector []*labels.Matcher) error {
-	f, err := sh.store.match(ctx, Selection{
-		Tenant: d.Tenant, Partitions: []model.Partition{sh.partition}, Matchers: selector, MinT: d.MinT, MaxT: d.MaxT, withoutBlocks: true,
-	})
-	if err != nil {
-		return err
+// findSerials returns, in order, those of the series in memory that a deletion names, and perhaps those in the index files.
+func (sh *Shard) findSerials(ctx context.Context, d *Deletion, inFilesToo bool) (serials []uint64, _ error) {
+	search := func(selector []*labels.Matcher) error {
+		f, err := sh.store.match(ctx, Selection{
+			Tenant: d.Tenant, Partitions: []model.Partition{sh.partition}, Matchers: selector, MinT: d.MinT, MaxT: d.MaxT,
+			withoutBlocks: true, forDeletion: true,
+		})
+		if err != nil {
+			return err
+		}
+		defer sh.store.release(f)
+		if len(f.shards) == 0 {
+			return nil
+		}
+		err = f.searchMemory(ctx, 0, func(_ index.Doc, _ uint32, rec *seriestable.Record) bool {
+			serials = append(serials, rec.Key.Serial())
+			return true
+		})
+		if err != nil || !inFilesToo {
+			return err
+		}
+		return f.searchDisk(ctx, 0, func(s diskindex.Series) error {
+			serials = append(serials, s.Key.Serial())
+			return ctx.Err()
+		})
 	}
-	defer sh.store.release(f)
-	if len(f.shards) == 0 {
-		return nil
+	for _, selector := range d.storedSelectors() {
+		if err := search(selector); err != nil {
+			return nil, err
+		}
+		slices.Sort(serials)
+		serials = slices.Compact(serials)
 	}
-	err = f.searchMemory(ctx, 0, func(_ index.Doc, _ uint32, rec *seriestable.Record) bool {
-		d.Serials = append(d.Serials, rec.Key.Serial())
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	return f.searchDisk(ctx, 0, func(s diskindex.Series) error {
-		d.Serials = append(d.Serials, s.Key.Serial())
-		return ctx.Err()
-	})
+	return serials, nil
 }
 
 // Delete hides some of the points that have been appended so far, until they are purged. Those of d.Serials
@@ -228,19 +234,20 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 	}
 	sh.deleted.Store(new(append(slices.Clip(sh.tombstones()), stone)))
 	sh.cut(d.ID + uint64(t.number))
+	var others []placedKey
 	for slot, rec := range sh.table.All() {
-		if rec.Tenant != t.number || !stone.spans(rec.Lifetime) || !matches(rec.Key) {
-			continue
+		switch {
+		case rec.Tenant != t.number || !stone.spans(rec.Lifetime):
+		case matches(rec.Key):
+			if !rec.Forgotten() {
+				sh.countForgotten(t, &rec.Trail)
+			}
+			sh.table.Edit(slot, emptyTrail)
+		case rec.Forgotten() && rec.Lifetime != seriestable.EmptyLifetime():
+			others = append(others, placedKey{slot, rec.Key})
 		}
-		if !rec.Forgotten() {
-			sh.countForgotten(t, &rec.Trail)
-		}
-		// No search finds a series without a lifetime, and the next snapshot evicts one that was never written.
-		sh.table.Edit(slot, func(trail *seriestable.Trail) {
-			trail.Forget()
-			trail.Lifetime, trail.At = seriestable.EmptyLifetime(), 0
-		})
 	}
+	sh.noteUnmatched(stone, others)
 }
 
 // deletedTenants returns, by tenant's number, the last period of which all the tenant's data is deleted but may still be there.

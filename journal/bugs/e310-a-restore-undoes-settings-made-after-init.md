@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-A restore undoes the settings that were made after `init --from`, and a live site pages. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +19,12 @@ The restore prints `put back: the setting retry_horizon_seconds`, sets 90 again 
 
 ## The cause
 
-Sure, from the code. `restore.run` in `internal/backup/restore.go` returns before `saveBaseline` if `SettingsOnly` is set. So the second command finds a tenant without a baseline. In `lineage.isEdited` (`edits.go`) a setting has no date, so it never counts as an edit, and `replacedBy` nulls it.
+A restore tells an edit from an old value by the baseline that an earlier one has left. That was saved last, and never by `init --from`. A setting has no date, so without a baseline it never counted as an edit.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, it takes every setting that is changed between the two steps, but for retention and partitions: a raised `max_series`, or `alertmanager_urls` for the new site, whose pages then go to the lost one. It also takes those changed between an interrupted restore and its next run, since the baseline is saved last.
+The settings' part of the baseline is saved as soon as they are loaded, for each tenant and for the defaults. Its version stays as it was, so that rule groups and dashboards which have yet to come are not taken for deleted. This also covers a restore that is interrupted. No format changes.
 
-Fix: save the settings' part of the baseline in the same change that loads them.
+## The test
+
+`TestARestoreKeepsTheSettingsThatWereMadeAfterItsFirstStep` in `test/cluster`.

@@ -10,7 +10,7 @@ Cause: Tools
 
 ## Known issue
 
-The restore steps of 0.4.0 now exit with 3, and misname Datadog's series. No test shows it yet.
+Datadog's samples that reach a tenant before its restore keep the names of the new cluster's defaults, so a selector for the restored name misses them. The restore says so, and exits with 3. `tidemark init --from` avoids it.
 
 ## How it showed
 
@@ -36,4 +36,8 @@ Sure. Step 2 creates the tenant with the new defaults of `datadog_normalize_name
 
 Any script that sets up a tenant again by its settings, as for a move by export and import.
 
-Fix: add the step to "Before you upgrade": use `init --from`, or set both. Let `noteNaming` name only the settings of protocols that the tenant has used.
+## What has been done
+
+The changelog has the step. The restore no longer names the settings of Datadog or of OTLP's scopes for a tenant whose series show no sign of those, so one with only Prometheus gets 0 (`TestARestoreSaysNothingOfTheNamesOfAProtocolThatATenantDoesNotUse`). Nothing records a series' protocol, so the sign of Datadog is a `host` label, or the lack of `instance`.
+
+The misnamed samples remain (`TestDatadogsCountsFromBeforeARestoreAreFoundUnderTheirRestoredName`). As they arrive, the cluster cannot know that a restore will follow. Afterwards a restore could normalize each restored series, and move the samples of that name to it, where just one series has it. That has not been tried.

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-One block that is cut short fails other tenants' reads and late writes. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -23,8 +17,12 @@ All five reads and all five writes failed. A panel or a rule that keeps asking f
 
 ## The cause
 
-`fetchPiece` in internal/blockstore/cache.go spares only `fs.ErrNotExist`. Any other error calls `failFast`, which holds for the whole node, and the query tries all three replicas. `Fetch` then fails every other reader at once, without waiting for the fetch that it starts. Sure.
+`fetchPiece` spared only a missing object. Any other error made all the node's readers fail at once, and did not count as a loss.
 
-## The same mistake elsewhere
+## The fix
 
-`Fetch` also wraps such an error with `%v`, so `Unreadable.IsLost` is false. By reading, a rule that needs the block is then "never skipped" (`ErrUnreadable`). Any error of one object does the same, such as 403 for an archived object, or 416 (E432). Sort errors once into those of an object and those of the bucket, and fail fast only for the second.
+An object that is cut short counts as lost, as a missing one does, also when a replica looks for a new block. Neither that nor a refusal, as of an archived object, makes other readers fail.
+
+## The test
+
+`TestAnObjectThatIsCutShortCostsOtherReadsNothing` in `internal/blockstore`.

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-A block whose object in S3 is empty can never be given up. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -26,8 +20,12 @@ The credentials are right. `tidemark backup` was still failing after 20 s, with 
 
 ## The cause
 
-S3 answers 416 to a range that begins beyond an object's end. `s3.explain` in internal/bucket/s3.go makes that `ErrRefused`, which `showsLoss` in internal/blockstore/transfer.go does not count. So `IsLost` says that the bucket has not answered. Sure.
+S3 answers 416 to a range that begins beyond an object's end. That became `ErrRefused`, which says nothing of the object. The checks that read only a block's last byte got it for every short object.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, an object that is cut at a multiple of 4 MiB does the same. `HasObject` and `IsMissing` read only the last byte, so they get 416 for every short object. `ScrubBucket` returns at that error without advancing, so it neither mends this block nor checks a later one. Have `explain` turn 416 into `io.EOF`, as a folder gives.
+S3's `InvalidRange` gives an empty body, as a folder does. So giving up, backups and the scrub all see a short object.
+
+## The test
+
+The case "an empty object" of `TestOnlyS3sOwnWordSaysThatAnObjectIsMissingOrShort` in `internal/bucket`.

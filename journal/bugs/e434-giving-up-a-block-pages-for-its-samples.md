@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-Giving up a lost block pages at once for the samples that are about to be restored. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,8 +20,14 @@ The manual says to give the block up, and then to restore a backup. Within 2 s o
 
 ## The cause
 
-`coverLoss` in internal/query/recovery.go sets `LatestRecovery` only if `l.To == 0`: "A block that is given up takes no recent points, so it gives no reason to doubt a page." That is untrue of a range or offset that reaches into the block. `awaitsRestore` in internal/ruler/recovered.go holds only recording rules. So the deferred evaluations run on the hole. Sure.
+`coverLoss` told the rules of a recovery only if it was no block's: "A block that is given up takes no recent points, so it gives no reason to doubt a page." That is untrue of a range or offset that reaches into the block.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, a true breach that needs the lost samples is passed over in those evaluations, and is never evaluated again after the restore. Let an alerting rule whose answer has `AwaitsRestore` go on waiting, or give `rules.Holes` the block's span.
+An evaluation that reads the span of a block which was given up learns of it as of any recovery. So its group's alerts are held and annotated as the manual says. Groups that read nothing of that span notice nothing.
+
+Letting the alerting rules wait for the restore would have kept giving up a block from freeing them, which is what it is for. As after any recovery, a breach that only the lost samples would show is not evaluated again.
+
+## The test
+
+`TestGivingUpABlockHoldsTheAlertsThatLackItsPoints` in `test/cluster`.

@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-One long query takes a healthy bucket for dead, and so do all other tenants' queries. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -23,10 +17,12 @@ After 4 s the query has an empty result, marked "the bucket is not answering". I
 
 ## The cause
 
-`Store.Fetch` in internal/blockstore/cache.go starts up to 64 fetches of 1 MiB at once, and allows the first 3 s (`maxWait`). They share the link, so none ends until nearly all do. Bytes that arrive do not count as progress. The timeout calls `failFast` for the whole node, and `fetchPiece` does not lift that if a piece took over 3 s. Sure.
+`Store.Fetch` starts up to 64 fetches at once, and allowed the first 3 s. They share the link, so none ends until nearly all do. The timeout made all the node's readers fail at once.
 
-By arithmetic, 64 fetches need 180 Mbit/s to spare on each node, which no page says.
+## The fix
 
-## The same mistake elsewhere
+The bucket is judged by the time since it last sent this node 16 KiB of any block. A request's own 20 s likewise run from its last 16 KiB. The rest is left to the query's deadline.
 
-E431 is another false outage with the same spread. Judge the bucket by the time since its last byte, and leave the rest to the query's own deadline.
+## The test
+
+`TestABusyLinkIsNoOutage` in `internal/blockstore`.

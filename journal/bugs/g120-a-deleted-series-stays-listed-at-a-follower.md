@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Series that have ended
-
-**This bug is open.**
-
-## Known issue
-
-A series that is deleted with no range stays in a follower's listings. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,14 +17,18 @@ Three nodes. A tenant imports `logins{email=...}` of yesterday for ann, bob and 
 
 ## The cause
 
-Sure. Replicas take their snapshots at different times, so they differ in which forgotten series they have in memory. `Shard.Prepare` (shard/tombstone.go) finds the serials to empty on the leader alone, in its memory and its index files, `withoutBlocks`. A leader that is two snapshots ahead has evicted the series, and then dropped that index file (`dropSealedFiles`: it is sealed and not recent, or it `namesPurged`). So bob is not in `d.Serials`, and the followers keep his record with its lifetime.
+Replicas take their snapshots at different times, so they differ in which forgotten series they have in memory. The leader alone found the series to empty, in its memory and its index files. One that was two snapshots ahead had the series only in a block, and did not name it. Its followers kept the record, and then wrote it to an index file that the tombstone does not cover.
 
-Listings apply tombstones only to indexes on disk (`findIn`), and never to memory (`searchMemory`, `keepAlive`). The follower's next snapshot writes the record to an index file of a later period, which the tombstone does not concern. So the purge does not end it either.
+That search also applied the retention, so a series that had expired was listed again once the retention was raised.
 
-Backups only make the two snapshots come on cue. Those for memory during an import, or for refilling a node, would do too.
+## The fix
 
-## The same mistake elsewhere
+As a replica applies a deletion, it notes the forgotten series that the leader has not named and that the deletion's range spans. The first search of the tenant, or the next snapshot, matches those and empties them (`internal/shard/unmatched.go`). No search for a deletion applies the retention.
 
-`findSerials` also applies the retention's cutoff. **Run on one node**: write a sample of three days ago, lower `retention_days` to 1, delete the series with no range, and raise it again. The series is listed, as complete, with no samples.
+Matching while the log is applied would let one tenant's pattern stall all partitions of a node. Having the leader search its blocks would make deletions need the bucket, and put every series of the history into the entry.
 
-Have each replica match its own forgotten series against the tombstone, at the latest as it evicts them and in listings. Or let the leader search its blocks too, without a cutoff.
+Each replica now runs a deletion's selectors over its memory once, if the tenant has such series.
+
+## The test
+
+`TestAReplicaEmptiesTheForgottenSeriesThatItsLeaderHasNotNamed` and `TestADeletedSeriesThatHadExpiredIsNotListedOnceTheRetentionIsRaised` in `internal/shard`.

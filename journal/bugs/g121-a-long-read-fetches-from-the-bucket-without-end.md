@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Crashes and hangs
-
-Cause: Work without a bound
-
-**This bug is open.**
-
-## Known issue
-
-A long read of one series fetches from the bucket without end. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,10 +17,14 @@ With a cache under the advice any series will do. At 15 s, 70 days and 64 MiB, t
 
 ## The cause
 
-Sure. `reader.readSeries` (shard/read.go) reads all of a series' blocks in one attempt. After any miss, `settle` (shard/history.go) fetches the pieces, and `restart` throws away all that was read. So it ends only when every piece of every block is in the cache at the same moment. Here that is three for each block: two of samples, and one of borrowed times. The cache evicts the oldest (`makeRoom`), which are those that the next attempt needs first. Nothing bounds the attempts, or notices that there is no progress.
+A read goes in attempts. After any miss it fetched the pieces, and began again. So it ended only when all its pieces were in the cache at one moment, and the cache evicts first what the next attempt needs first. The search of the blocks' indexes did the same.
 
-## The same mistake elsewhere
+## The fix
 
-By reading: `searchIndexes` (shard/find.go) starts a block's index again after each miss, which is quadratic, and endless for an index larger than the cache. `ReadBack` and rules use `readSeries` too, so a late write or a 30-day rule over such a series should never succeed.
+A read that misses a piece for the second time makes one last attempt, which waits for each piece as it comes to it (`internal/shard/misses.go`). That needs one piece in the cache at a time. It is slower, since it fetches them one after another, but reads that fit the cache are as before.
 
-Keep the points of the blocks that have been read, or pin a read's pieces, or fall back to `Block.Stream` as `cachedReader` does.
+Pinning a read's pieces would have let queries take the disk without a bound.
+
+## The test
+
+`TestAReadThatNeedsMoreThanTheCacheHoldsEnds` in `internal/shard`.

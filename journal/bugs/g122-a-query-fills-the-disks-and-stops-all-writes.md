@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Crashes and hangs
-
-Cause: Work without a bound
-
-**This bug is open.**
-
-## Known issue
-
-One query fills the disks with its cache, and stops all tenants' writes. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,12 +19,14 @@ The disks are small only to save room. The default is a tenth of what was free a
 
 ## The cause
 
-Sure. The cache's size is fixed at the start (`cacheRoom`, blockstore/store.go:129). `fetchPiece` (blockstore/cache.go) writes a piece without looking at the free space, so it also takes the log's `Headroom`. `makeRoom` evicts only by that size, and only after a write has succeeded. Nothing evicts when the log reports `diskFull`. The retained blocks do give way (docs/storage.md), but the cache does not.
+The cache's size was fixed at the start. A piece was written without a look at the free space, and nothing was evicted as the disk filled. A replica that could not write a piece refused the read, so the query went on to fill the other two.
 
-A replica that cannot write a piece refuses the read as `Unreadable`. The coordinator then asks the other two, so one query fills a majority.
+## The fix
 
-## The same mistake elsewhere
+The cache takes at most a third of what would be free without it, beyond 2 GiB, as the retained blocks do. That is checked for each piece and once a second (`internal/blockstore/room.go`). A piece that finds no room stays in memory, among 32 at most, so a full disk makes no answer incomplete. G121's last attempt lets any read end with those.
 
-**Run:** on disks that are already full, recent answers are complete, but each answer that needs an uncached block is marked, though the bucket is healthy. `Fetch` could pass the bytes on without keeping them, as `cachedReader` does for seals. That would end G121 too.
+A node with less than 2 GiB free now has only those 32 MiB of cache.
 
-Let the cache shrink as the disk fills, well before the headroom.
+## The test
+
+`TestTheCacheGivesWayAsTheDiskFills` in `internal/blockstore`.

@@ -275,3 +275,19 @@ func TestOneNodesWrongBucketLosesNoPoint(t *testing.T) {
 	require.NotEmpty(t, blocksIn(shared))
 	require.Equal(t, 100, pointsIn(t, other, "a", "m[1h]"))
 }
+
+// E434
+func TestGivingUpABlockHoldsTheAlertsThatLackItsPoints(t *testing.T) {
+	t.Parallel()
+	c, _, name, _ := loseABlock(t)
+	a := team{t, c.Nodes[0].URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1, "confirm_seconds": 0}`)
+	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: NoRun, expr: "absent_over_time(old[7d])"}]}`)
+	require.Equal(t, http.StatusNoContent, giveUp(t, name, c.Nodes...))
+	var alerts string
+	eventually(t, func(t *assert.CollectT) {
+		alerts = a.call("GET", "/api/v1/alerts", "").body
+		require.Contains(t, alerts, "NoRun")
+	})
+	require.Contains(t, alerts, "tidemark_held")
+}

@@ -256,3 +256,26 @@ func TestWhateverSettingsAClusterHasTakenCanBeRestored(t *testing.T) {
 	shell{node: target}.run(t, "restore "+place, 0, "10 points")
 	require.Equal(t, m.settingsInForce(), team{t, target.URL, "a"}.settingsInForce())
 }
+
+// E310
+func TestARestoreKeepsTheSettingsThatWereMadeAfterItsFirstStep(t *testing.T) {
+	t.Parallel()
+	old, place := start(t, 1).Nodes[0], t.TempDir()
+	a := team{t, old.URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"max_series": 1000, "lateness_seconds": 7}`)
+	a.must("POST", "/prometheus/config/v1/rules/n", `{name: kept, rules: [{record: one, expr: "vector(1)"}]}`)
+	shell{node: old}.run(t, "backup "+place, 0)
+
+	c := start(t, 2)
+	restartEmpty(t, c)
+	n := c.Nodes[0]
+	shell{node: n}.run(t, "init --from "+place, 0)
+	shell{node: n}.run(t, "tenant set a retry_horizon_seconds=600 max_series=2000", 0)
+	shell{node: n}.run(t, "tenant set _default max_query_series=1234", 0)
+	shell{node: n}.run(t, "restore "+place, 0)
+	restored := team{t, n.URL, "a"}
+	got := restored.settingsInForce()
+	require.EqualValues(t, []float64{600, 2000, 1234, 7},
+		[]float64{got.RetryHorizon().Seconds(), float64(got.MaxSeries), float64(got.MaxQuerySeries), got.Lateness().Seconds()})
+	require.Contains(t, restored.must("GET", "/api/v1/rules", "").body, "kept")
+}

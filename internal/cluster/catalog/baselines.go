@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -79,6 +80,9 @@ const PagerItem Item = "the pager"
 // SettingItem is a setting that a tenant has as its own.
 func SettingItem(name string) Item { return Item("the setting " + name) }
 
+// IsSetting reports whether it is a SettingItem.
+func (i Item) IsSetting() bool { return strings.HasPrefix(string(i), string(SettingItem(""))) }
+
 // DashboardItem is one of its dashboards.
 func DashboardItem(id string) Item { return Item(fmt.Sprintf("the dashboard %q", id)) }
 
@@ -126,7 +130,7 @@ func (s Snapshot) baselinesAtRestart(since uint64) map[string]Baseline {
 	return baselines
 }
 
-// SetBaseline says that a restore has finished a tenant, or tenant.Template.
+// SetBaseline says that a restore has finished, or has loaded the settings of, a tenant or tenant.Template.
 type SetBaseline struct {
 	Tenant   string   `json:"tenant"`
 	Baseline Baseline `json:"baseline"`

@@ -54,6 +54,7 @@ const (
 // Config configures a Compactor.
 type Config struct {
 	Replicas *partition.Set
+	Blocks   *blockstore.Store
 	// Claim is nil without a bucket.
 	Claim   *blockstore.Claim
 	Guard   *crashguard.Guard
@@ -115,6 +116,7 @@ func (c *Compactor) Run(ctx context.Context) error {
 	builds := pool{workers: &workers, size: mostBuilds(runtime.GOMAXPROCS(0), c.cfg.Memory)}
 	transfers := pool{workers: &workers, size: maxTransfers}
 	for clock.Sleep(ctx, tick) {
+		c.cfg.Blocks.Trim()
 		var toBuild, toTransfer []func()
 		for _, r := range c.track(replicas) {
 			r.cutIfDue()

@@ -151,6 +151,13 @@ func OpenReader(name string, file io.ReaderAt, size int64, sum uint32) (*Table, 
 	return t, nil
 }
 
+// Through returns the same table, read through another reader of its bytes. It needs no Close.
+func (t *Table) Through(file io.ReaderAt) *Table {
+	same := *t
+	same.file = file
+	return &same
+}
+
 // Damaged turns a failure to read or decode the table into an ErrDamaged that names it.
 // Another release's format is not damage, and nor is a block that is out of reach.
 func (t *Table) Damaged(err error) error {
