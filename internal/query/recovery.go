@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -27,9 +28,9 @@ type loss struct {
 func (l loss) newest() int64 { return cmp.Or(l.To, l.At+scan.FurthestAhead.Milliseconds()) }
 
 // noteLosses must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
-func (r *read) noteLosses(task *scan.Task) {
+func (r *read) noteLosses(minT, maxT int64) {
 	note := func(l loss) {
-		if task.MinT <= l.newest() && (l.To == 0 || l.From <= task.MaxT) && !slices.Contains(r.losses, l) {
+		if minT <= l.newest() && (l.To == 0 || l.From <= maxT) && !slices.Contains(r.losses, l) {
 			r.losses = append(r.losses, l)
 		}
 	}
@@ -47,8 +48,18 @@ func (r *read) noteLosses(task *scan.Task) {
 	if seconds := max(r.tenant.Settings.RestoredLossAt, now.Settings.RestoredLossAt, now.Region.LostAt/1000, now.Region.PeerGapAt/1000); seconds != 0 {
 		note(loss{tenant.Loss{At: seconds*1000 + 999}, true})
 	}
+	r.noteGapSinceBackup(now, minT, maxT)
 	for _, l := range now.Losses {
 		note(loss{Loss: l})
+	}
+}
+
+// noteGapSinceBackup leaves rules alone, which wait for a restored tenant's senders, and then hold their alerts for the gap.
+func (r *read) noteGapSinceBackup(t *tenant.Tenant, minT, maxT int64) {
+	gap, ok := t.GapSinceBackup()
+	if ok && !r.options.Background && gap.From <= maxT && minT <= gap.To && r.cutoff() <= gap.To && !r.acceptsLoss(gap.At) {
+		r.uncopied = cmp.Or(r.uncopied, fmt.Sprintf("incomplete: the tenant was restored, and may lack points that the old cluster took after %s; "+
+			"an administrator ends this mark by setting loss_accepted_until=%d", dateOf(gap.From), gap.At/1000))
 	}
 }
 
