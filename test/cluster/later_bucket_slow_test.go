@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/localcluster"
@@ -22,7 +21,7 @@ func TestARestoreNamesAPartitionWhoseBlocksNeverReachedTheBucket(t *testing.T) {
 	args := func(int) []string { return []string{"--block-duration", "2s"} }
 	n, root := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: args}).Nodes[0], t.TempDir()
 	writeHosts(t, n, "a", "m", 10, time.Now().Add(-24*time.Hour))
-	eventually(t, func(t *assert.CollectT) { require.NotEmpty(t, blocksIn(n.Data)) })
+	awaitSealed(t, n)
 	cluster, _, _ := strings.Cut(decode[struct{ UID string }](t, call("GET", n.URL+"/admin/tenants/a", "")).UID, "-")
 	// A file in the place of the partition's folder keeps the blocks out.
 	obstacle := filepath.Join(root, cluster, "0000")
