@@ -18,7 +18,7 @@ func restoreOverEarlySenders(t *testing.T, send func(*localcluster.Node), wantEx
 	send(old)
 	shell{node: old}.run(t, "backup "+place, 0)
 	send(fresh)
-	shell{node: fresh}.run(t, "restore "+place, wantExit)
+	shell{node: fresh}.run(t, "restore --no-gap "+place, wantExit)
 	return fresh
 }
 
