@@ -117,12 +117,19 @@ func (r *restore) pinInherited(t *tenant.Tenant, changes tenant.Overrides) error
 				continue // Each cluster's operator says where alerts go by default.
 			}
 		}
-		isWanted := !r.lineages[tenant.Template].isSame || namesSeries(name)
+		isWanted := namesSeries(name) || !(r.lineages[tenant.Template].isSame || r.followsEditedDefault(t.ID, name))
 		if isWanted && t.Overrides[name] == nil && !r.defaults.Has(name, value) {
 			changes[name] = value
 		}
 	}
 	return nil
+}
+
+// followsEditedDefault reports whether an earlier run has left a tenant to a default, which somebody has changed since.
+func (r *restore) followsEditedDefault(id, name string) bool {
+	item, defaults := catalog.SettingItem(name), r.lineages[tenant.Template].baseline
+	return defaults != nil && r.lineages[id].baseline != nil && r.here.Tenants[id].Overrides[name] == nil &&
+		r.here.SumsOf(tenant.Template)[item] != defaults[item]
 }
 
 // takesTemplate reports whether the cluster is to get the backup's defaults. Another cluster's would reconfigure the tenants
