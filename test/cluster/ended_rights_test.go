@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -86,22 +87,24 @@ func endings() map[string]func(staff) (credential string, end func()) {
 			return s.makeAdmin(maker.Token, "").Token, func() { s.revoke("/admin/tokens/" + maker.ID) }
 		},
 		"a revoked person": func(s staff) (string, func()) {
-			return s.signIn("Ann-1", "ann@example.com"), func() { s.revoke("/admin/people/ANN@example.com") }
+			name := rand.Text()
+			return s.signIn(name, name+"@example.com"), func() { s.revoke("/admin/people/" + strings.ToLower(name) + "@example.com") }
 		},
 		"made by a revoked person": func(s staff) (string, func()) {
-			return s.makeAdmin(s.signIn("Bob-2", ""), "").Token, func() { s.revoke("/admin/people/bOB-2") }
+			name := rand.Text()
+			return s.makeAdmin(s.signIn(name, ""), "").Token, func() { s.revoke("/admin/people/" + strings.ToLower(name)) }
 		},
 	}
 }
 
-// holdBody begins a request, and returns the way to finish it. That is nil if the route reads no body.
+// holdBody sends all of a request but the end of its body, and returns the way to finish it. That is nil if the route reads no body.
 func holdBody(t *testing.T, n *localcluster.Node, credential, method, path string) (finish func() *http.Response) {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(n.URL, "http://"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nX-Scope-OrgID: a\r\n"+
-		"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n", method, path, credential)
+		"Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n", method, path, credential)
 	require.NoError(t, err)
 	answers := bufio.NewReader(conn)
 	first, err := http.ReadResponse(answers, nil)
@@ -109,8 +112,14 @@ func holdBody(t *testing.T, n *localcluster.Node, credential, method, path strin
 	if first.StatusCode != http.StatusContinue {
 		return nil
 	}
+	value := "{}"
+	if strings.HasSuffix(path, "/v2/alerts") {
+		value = "[]"
+	}
+	_, err = io.WriteString(conn, "2\r\n"+value+"\r\n")
+	require.NoError(t, err)
 	return func() *http.Response {
-		_, err := io.WriteString(conn, "{}")
+		_, err := io.WriteString(conn, "0\r\n\r\n")
 		require.NoError(t, err)
 		last, err := http.ReadResponse(answers, nil)
 		require.NoError(t, err)
@@ -125,24 +134,22 @@ func TestNoRouteTakesABodyThatComesAfterItsRightHasEnded(t *testing.T) {
 			t.Parallel()
 			s := startStaff(t, 1)
 			routes := decode[map[string]string](t, s.await(adminToken, "GET", "/admin/routes", "", http.StatusOK))
-			credential, end := grant(s)
-			held := map[string]func() *http.Response{}
+			var held []string
 			for pattern, need := range routes {
 				method, path, _ := strings.Cut(pattern, " ")
 				if need == "public" || need == "write" || need == "read" || (method != "POST" && method != "PUT") {
 					continue
 				}
+				credential, end := grant(s)
 				if finish := holdBody(t, s.Nodes[0], credential, method, regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")); finish != nil {
-					held[pattern] = finish
+					held = append(held, pattern)
+					end()
+					got := finish()
+					body, _ := io.ReadAll(got.Body)
+					assert.Regexp(t, "^(401 .*revoked|503 .*suspended)", fmt.Sprint(got.StatusCode, " ", string(body)), pattern)
 				}
 			}
 			require.Contains(t, held, "PUT /api/v1/dashboards/{id}")
-			end()
-			for pattern, finish := range held {
-				got := finish()
-				body, _ := io.ReadAll(got.Body)
-				assert.Regexp(t, "^(401 .*revoked|503 .*suspended)", fmt.Sprint(got.StatusCode, " ", string(body)), pattern)
-			}
 		})
 	}
 }
