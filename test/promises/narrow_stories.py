@@ -269,7 +269,8 @@ def widening(run: Run) -> None:
     other = run.cluster(name="restored", partitions=12)
     other.flags = other.flags[:2]
     (node,) = other.form(1)
-    run.claim("D16", other.command(node, "restore", "--no-gap", run.dir + "/backup").returncode == 0, "a restore succeeds")
+    restored = other.command(node, "restore", "--no-gap", run.dir + "/backup")
+    run.claim("D16", restored.returncode == 0, "a restore succeeds")
     for shop in shops:
         shop.check_steady(Tenant(other, shop.tenant.name), node, end)
 
