@@ -409,7 +409,12 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 		}
 		first := len(job.unknown)
 		job.unknown = job.locate(job.unknown, item)
-		if item.Ack.Outcome == forward.NoMemory {
+		if item.Ack.NeedsOnlyLabels() {
+			for _, i := range job.unknown[first:] {
+				job.states[i] = withLabels
+			}
+			job.unknown = job.unknown[:first]
+		} else if item.Ack.Outcome == forward.NoMemory {
 			job.omit(job.unknown[first:], &limits.Refusal{Reason: limits.Memory, Detail: item.Ack.Detail, RetryAfter: 10 * time.Second})
 			job.unknown = job.unknown[:first]
 		}

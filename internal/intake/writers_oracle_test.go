@@ -483,13 +483,14 @@ func TestWritersAreToldApartBesideSeriesThatALimitLeavesOut(t *testing.T) {
 	})
 }
 
-// A node of the last release would read a second writer's half, and not mark its answer.
+// A node of the last release would read a second writer's half, and not mark its answer. So writers are refused as it refuses them.
 func TestNoWriterIsStoredApartUntilTheUpgradeIsFinalized(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.unfinalized.Store(true)
 		h := &writerHistory{cluster: c, likeness: likenesses()["field"], id: "team", began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
-		for i := range 10 {
-			if answer := h.send(sending{points: []written{{i % 2, int64(i) * second}}}); i > 0 && i%2 == 0 {
+		const writers, refused = "0101010101" + "000000", "....x.x.x." + "xx...."
+		for i, w := range writers {
+			if answer := h.send(sending{points: []written{{int(w - '0'), int64(i) * second}}}); refused[i] == 'x' {
 				answer.is(t, http.StatusBadRequest, "conflicting_senders")
 			} else {
 				answer.is(t, http.StatusNoContent, "")
@@ -498,5 +499,47 @@ func TestNoWriterIsStoredApartUntilTheUpgradeIsFinalized(t *testing.T) {
 		halves, _ := h.halves(t, 0, minute)
 		require.Len(t, halves, 1)
 		require.NotNil(t, h.rejections[h.id].Affecting("", h.began, h.began))
+	})
+}
+
+// G221, G228: a rollback or a second try may come after a single sample, however little room there is for a half.
+func TestNoSuccessorLosesASampleAtALimitOrBeforeTheUpgradeIsFinalized(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		isLimited := h.random.IntN(2) == 0 && h.remedy != "histogram"
+		h.unfinalized.Store(!isLimited)
+		from := int64(0)
+		for i, w := range pick(h.random, []int{0, 1, 0}, []int{0, 1, 0, 1}) {
+			to := from + pick(h.random, 10*second, 10*second, 40*second, 3*minute)
+			h.stream(w, from, to, 10*second, 1, 0)
+			if from = to; i == 0 && isLimited {
+				h.play(t)
+				h.sendings = nil
+				h.change(func() {
+					full := *h.tenants[h.id]
+					full.Settings.RejectedMetrics = []string{"jobs_count", "all_jobs_count"}
+					h.tenants[h.id] = &full
+				})
+			}
+		}
+		h.play(t)
+	})
+}
+
+// G220: senders that keep to one clock, and of which either may come first.
+func TestWritersWithTheSameTimesSettleOnOne(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.mayConflict = true
+		first := 0
+		for at := int64(0); at < 14*minute; at += 10 * second {
+			if h.random.IntN(7) == 0 {
+				first = 1 - first
+			}
+			h.sendings = append(h.sendings, sending{at, []written{{first, at}}}, sending{at + 1, []written{{1 - first, at}}})
+		}
+		stored := h.play(t)[""]
+		require.Len(t, h.accepted, 84)
+		for _, p := range stored[3:] {
+			require.Equal(t, int(stored[2].V/1e7), int(p.V/1e7), "they are mixed at %d", p.T)
+		}
 	})
 }

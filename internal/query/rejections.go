@@ -69,7 +69,7 @@ func (r *read) noteRejection(t *scan.Task) {
 func (r *read) noteSecondWriters() {
 	remedy := "once the tenant has a ha_replica_label, a selector can name either"
 	if label := r.replicaLabel(); label != "" {
-		remedy = fmt.Sprintf(`select {%[1]s=""} for the first, and {%[1]s=~"%[2]s.+"} for the others`, label, model.RivalPrefix)
+		remedy = fmt.Sprintf(`select {%[1]s!~"%[2]s.+"} for the first, and {%[1]s=~"%[2]s.+"} for the others`, label, model.RivalPrefix)
 	}
 	r.coverage.Complete = false
 	r.coverage.SecondWriters = "incomplete: several senders write one series, and the answer shows one of them at a time; " + remedy

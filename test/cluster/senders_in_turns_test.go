@@ -229,3 +229,14 @@ func TestARuleGoesOnOverASeriesThatHasASecondWriter(t *testing.T) {
 		assert.Contains(c, call("GET", n.URL+"/api/v1/query?query=senders", "").body, `,"1"]`)
 	})
 }
+
+// G226
+func TestAnExportAndItsImportKeepASecondWriterApart(t *testing.T) {
+	t.Parallel()
+	n, folder := start(t, 1).Nodes[0], t.TempDir()
+	likenesses()["versions"].takeTurns(t, n, time.Now().Unix()-200, 0, 150)
+	shell{node: n}.run(t, "export "+folder, 0)
+	shell{node: n}.run(t, "import --tenant copy "+folder, 0)
+	require.Equal(t, 11, pointsIn(t, n, "copy", `requests_total{__replica__=""}[1h]`))
+	require.Equal(t, 9, pointsIn(t, n, "copy", `requests_total{__replica__=~"second-writer-.+"}[1h]`))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -32,7 +33,9 @@ func (a api) remoteRead(q *request) (*response, error) {
 			return err
 		})
 	r.coverage = &coverage
-	if err == nil && !coverage.Complete {
+	if err == nil && coverage.LacksOnlySecondWriters() {
+		err = fmt.Errorf("%w: %s", query.ErrExecution, coverage.SecondWriters) // Asking again would not help.
+	} else if err == nil && !coverage.Complete {
 		err = errors.New(incomplete(&coverage))
 	} else if err == nil && coverage.Behind != "" {
 		err = errors.New(coverage.Behind)

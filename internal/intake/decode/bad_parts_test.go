@@ -77,14 +77,14 @@ func TestAnAttributeThatCannotBeALabelCostsOnlyItsSeries(t *testing.T) {
 }
 
 func TestAStringThatIsNotUTF8CostsItsLineNothing(t *testing.T) {
-	body := "a,t=é f=1,s=\"\xff\" 1000\nb s=\"\\\xe9\n\xc3\",f=2 1000\nc,t=\xff f=3,s=\"\xff\" 1000\nd f=4 1000\n"
+	body := " e,t=\"é\" f=1,s=\"\xff\" 1000\na,t=é f=1,s=\"\xff\" 1000\nb s=\"\\\xe9\n\xc3\",f=2 1000\nc,t=\xff f=3,s=\"\xff\" 1000\nd f=4 1000\n"
 	var b Builder
 	require.NoError(t, b.Decode(lineProtocol(t, "ms"), []byte(body), Rules{MaxT: 9000}))
 	var names []string
 	for _, s := range b.Series {
 		names = append(names, s.Labels.String())
 	}
-	require.Equal(t, []string{`{__name__="a_f", t="é"}`, `{__name__="b_f"}`, `{__name__="d_f"}`}, names)
+	require.Equal(t, []string{`{__name__="e_f", t="\"é\""}`, `{__name__="a_f", t="é"}`, `{__name__="b_f"}`, `{__name__="d_f"}`}, names)
 	require.Error(t, b.Invalid(), "a tag that is not UTF-8")
 }
 

@@ -38,6 +38,12 @@ func (a *Ack) Rivalry() (_ Rivalry, otherwise Ack) {
 	return rivalry, otherwise
 }
 
+const onlyHalves = "halves"
+
+// NeedsOnlyLabels reports whether an UnknownSeries names running series, whose labels the leader needs for their halves. No
+// limit may refuse those, or a wrong verdict would cost samples after all. A series has only a few halves so freely.
+func (a *Ack) NeedsOnlyLabels() bool { return a.Outcome == UnknownSeries && a.Detail == onlyHalves }
+
 // A parting is what has been made of a batch for its second writers.
 type parting struct {
 	// origins has, for each series of the new batch, its position in the one that was sent.
@@ -88,6 +94,7 @@ func (h *AppendHandler) judgeWriters(replica *partition.Replica, variants []byte
 			Key:  variant.Key{Partition: replica.ID(), Series: p.Series[i].ID},
 			Sent: &p.Series[i], Stream: s.variants.Series[i], Mixed: s.variants.Mixed[i],
 			IsNew: c.IsNew, Kept: c.Kept, Newest: c.Newest, NewestOf: c.NewestOf, Term: s.term, Now: h.cfg.Clock.Mono(),
+			Refuses: h.cfg.Replicas.ClusterVersion().WritesV11(),
 		})
 		if verdict != nil {
 			if t.verdicts == nil {
@@ -121,7 +128,12 @@ func (h *AppendHandler) partWriters(ctx context.Context, replica *partition.Repl
 	s.moved = t.moved
 	again, refusal := h.admit(replica, t.class, encodeAgain(&p), nil, s)
 	if refusal != nil {
-		return new(parted.amend(*refusal))
+		ack := parted.amend(*refusal)
+		isCrowded := func(i int) bool { return t.verdicts[i] == nil || t.verdicts[i].IsCrowded }
+		if ack.Outcome == UnknownSeries && !slices.ContainsFunc(ack.Series, isCrowded) {
+			ack.Detail = onlyHalves
+		}
+		return &ack
 	}
 	again.position, again.class, again.age, again.reachedAfter, again.parted = t.position, t.class, t.age, t.reachedAfter, parted
 	*t = again

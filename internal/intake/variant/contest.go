@@ -45,6 +45,8 @@ type writer struct {
 	// hadOwnTime says that its last point's start was OwnTime.
 	hadOwnTime bool
 	credit     int8
+	// misses is as in v11_contest.go.
+	misses int8
 }
 
 // A contest is the state of a series that has had several variants lately.
@@ -54,6 +56,9 @@ type contest struct {
 	heldSince, heldUntil int64
 	// streak counts the holder's points since it took over, and returns the takeovers that passed for rollbacks.
 	streak, returns int
+	// twins counts the milliseconds for which two writers have had different values.
+	twins int
+	v11   v11State
 	// isSplit says that all but the holder go apart. It ends once no two have differed for a window.
 	isSplit    bool
 	differedAt int64
@@ -178,9 +183,13 @@ func (c *contest) place(p point, own model.Rival, isLive func() bool) placing {
 	case p.t <= c.floor:
 		return c.placeOld(p, w, own)
 	}
-	if c.goesApart(p, w, at) {
-		p.half = c.setApart(p, w, own)
+	if c.goesApart(p, w, at) && !c.sparesInV11(p, w) {
+		if p.half = c.setApart(p, w, own); c.v11.refuses {
+			w.hasCounted = true
+			return placing{half: p.half} // It is not stored, so its millisecond stays free.
+		}
 	} else {
+		c.noteStoredInV11(p)
 		c.heldUntil = max(c.heldUntil, p.t)
 	}
 	w.hasCounted = true
@@ -201,6 +210,14 @@ func (c *contest) meet(p point, w *writer, first sample) placing {
 			other.credit = mirrorCredit
 		}
 	case other != nil:
+		// Once may be a process and its successor. Senders that keep to one clock show no other difference.
+		w.credit, other.credit = 0, 0
+		if c.twins++; c.twins > 1 {
+			c.isSplit, c.differedAt = true, c.newest
+		}
+		if p.writer == c.holder.ID() {
+			c.heldUntil = max(c.heldUntil, p.t)
+		}
 		return placing{half: first.half, twin: other.variant}
 	}
 	return placing{half: first.half}
@@ -255,10 +272,12 @@ func (c *contest) goesApart(p point, w *writer, at int) bool {
 		return true
 	}
 	if p.t > c.heldUntil {
-		c.holder, c.heldSince, c.streak = p.variant, p.t, 1
+		c.takeOver(p)
 	}
 	return false
 }
+
+func (c *contest) takeOver(p point) { c.holder, c.heldSince, c.streak = p.variant, p.t, 1 }
 
 // mayBeRollback reports whether a writer's return fits one sender. A Datadog Agent adds its host's tags for a while after each start.
 func (c *contest) mayBeRollback(p point) bool {

@@ -68,6 +68,8 @@ type Case struct {
 	Newest int64
 	// NewestOf is as in shard.WriterChange, and may be nil.
 	NewestOf func(model.SeriesID) (int64, bool)
+	// Refuses says that the cluster is at version 11, which refuses what would go apart.
+	Refuses bool
 	// Term is the leader's. What it knew in an earlier one says nothing of who writes now.
 	Term uint64
 	// Now is by the monotonic clock.

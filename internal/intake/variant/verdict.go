@@ -18,6 +18,9 @@ type Verdict struct {
 	// Since is when the writers may have begun to mix. It allows for switches that only an earlier leader has seen.
 	Since int64
 
+	// IsCrowded says that the series has had as many halves as a contest remembers.
+	IsCrowded bool
+
 	// unseen are the points whose milliseconds any of searched may have.
 	unseen   []point
 	searched []model.Rival
@@ -62,6 +65,7 @@ func (b backlog) with(points []point) backlog {
 func (c *contest) judge(of *Case, points []point) *Verdict {
 	v := Verdict{Halves: make([]model.Rival, len(points))}
 	isPlain := true
+	c.v11 = v11State{refuses: of.Refuses}
 	for _, p := range points {
 		if p.writer == 0 { // Such as a target_info, beside a gauge of that name.
 			continue
@@ -88,6 +92,7 @@ func (c *contest) judge(of *Case, points []point) *Verdict {
 		return nil
 	}
 	v.Holder, v.Since = cmp.Or(v.Holder, c.holder), min(c.since, points[0].t)-window
+	v.IsCrowded = len(c.halves) == mostWriters
 	v.searched = append([]model.Rival{0}, c.halves...)
 	if len(v.doubted) > 0 {
 		v.earlier = c.backlog.with(v.doubted)
