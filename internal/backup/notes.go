@@ -24,7 +24,7 @@ func (r *restore) restoreNotes(ctx context.Context, t *tenant.Tenant, now tenant
 	_, wasHere := r.here.Tenants[t.ID]
 	notes := catalog.Notes{Rejections: t.Rejections, FormerRules: former, Learned: t.Learned, Running: wasHere, Expiring: t.Expiring && !keepsLonger}
 	notes.Samplings = t.Samplings.Ended(ended.UnixMilli(), func(uint64) bool { return true })
-	notes.TagKeys = t.TagKeys
+	notes.TagKeys, notes.ShortRecords = t.TagKeys, t.ShortRecords
 	notes.TakenAt = ended.UnixMilli()
 	if notes.IsEmpty() {
 		return nil

@@ -148,9 +148,9 @@ func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key
 		for _, s := range slots[1:n] {
 			o = o.Merge(s.Outlook)
 		}
-		o.Written, o.OnTimeSince = writtenIn(slots[:n]), onTimeSince(slots[:n])
+		o.Written, o.OnTimeSince, o.LateWrites = writtenIn(slots[:n]), onTimeSince(slots[:n]), lateWritesIn(slots[:n])
 		if raised := w.raise(key(t), o.Tenant); raised != o.Tenant { // These replicas have yet to apply some writes up to it.
-			o.Tenant, o.OnTimeSince = raised, 0
+			o.Tenant, o.OnTimeSince, o.LateWrites = raised, 0, nil
 		}
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
@@ -169,6 +169,13 @@ func writtenIn(slots []slot) (sum uint64) {
 		sum += s.Written
 	}
 	return sum
+}
+
+func lateWritesIn(slots []slot) (all watermark.LateWrites) {
+	for _, s := range slots {
+		all = append(all, s.LateWrites...)
+	}
+	return watermark.LateWrites(nil).Merge(all)
 }
 
 func onTimeSince(slots []slot) (since int64) {

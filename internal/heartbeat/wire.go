@@ -250,7 +250,7 @@ func (r reading) after(other reading) bool {
 func encodeReadings(readings []reading) []byte {
 	return codec.AppendProto(nil, &heartbeatpb.Readings{Readings: codec.Convert(readings, func(r reading) *heartbeatpb.Reading {
 		return &heartbeatpb.Reading{
-			Outlook: r.Append(nil), Tick: r.Tick, Written: r.Written, Date: uint32(r.Date), OnTimeSince: r.OnTimeSince,
+			Outlook: r.Append(nil), Tick: r.Tick, Written: r.Written, Date: uint32(r.Date), OnTimeSince: r.OnTimeSince, LateWrites: r.LateWrites.ToProto(""),
 			Waits: codec.Convert(r.Waits, watermark.Wait.ToProto), GivenUp: codec.Convert(r.GivenUp, watermark.Wait.ToProto),
 		}
 	})})
@@ -267,6 +267,7 @@ func decodeReadings(body []byte) ([]reading, error) {
 		readings[i] = reading{Outlook: watermark.ReadOutlook(r), Tick: encoded.Tick}
 		readings[i].Written, readings[i].Date = encoded.Written, watermark.DateVerdict(encoded.Date)
 		readings[i].OnTimeSince = encoded.OnTimeSince
+		readings[i].LateWrites = codec.Convert(encoded.LateWrites, watermark.LateWriteFromProto)
 		readings[i].Waits = codec.Convert(encoded.Waits, watermark.WaitFromProto)
 		readings[i].GivenUp = codec.Convert(encoded.GivenUp, watermark.WaitFromProto)
 		if err := r.Finish(); err != nil {

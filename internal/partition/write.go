@@ -112,7 +112,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 		} else {
 			if from.Passed = 0; from.Via != 0 {
 				from.Passed = r.watermark.Passed(p.Tenant, p.MinT)
-				r.watermark.NoteOldest(p.Tenant, p.MinT)
+				r.watermark.NoteOldest(p.Tenant, p.MinT, from.Passed != 0)
 			}
 			r.endedSeries, from.Ended = 0, &r.endedSeries
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)

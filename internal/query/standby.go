@@ -33,6 +33,7 @@ func (r *read) mayLackCopies() bool {
 
 // noteUncopied must precede the scan, since the copy goes on meanwhile.
 func (r *read) noteUncopied(task *scan.Task) {
+	r.noteShortRecords(task)
 	if r.cfg.Copies != nil && !r.options.Background && r.tenant != nil && r.tenant.MarksRecords() {
 		r.noteRecordsOfGap(task)
 	}

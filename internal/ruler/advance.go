@@ -84,5 +84,8 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 	if regrouped || !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
 		s.streak = streak{}
 	}
-	return s.due(state), nil
+	if due = s.due(state); action.Verb == plan.Evaluate && due >= s.outlook.Tenant {
+		s.lookAgain(ctx, state)
+	}
+	return due, nil
 }

@@ -21,6 +21,9 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(), Names: g.Names(),
 		Members: members.Sum(), FormerGaps: true,
 	}
+	if s.cfg.looksAgain() {
+		op.Definitions = g.RuleDefinitions()
+	}
 	if state != nil {
 		op.Expect, op.PagesEnd = state.Next, s.pagesEnd(op.At)
 		if finishing := s.rulesInForce(); finishing != s.work.group {

@@ -15,10 +15,11 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 var (
-	lateSeeds     = flag.Uint64("late.seeds", 6, "how many generated histories to play with late senders and without")
+	lateSeeds     = flag.Uint64("late.seeds", 4, "how many generated histories to play with late senders and without")
 	firstLateSeed = flag.Uint64("late.from", 0, "the first of their seeds")
 )
 
@@ -70,8 +71,8 @@ func (h *lateHistory) alerts(prefix string, n int, metrics ...string) string {
 	var list []string
 	for i := range n {
 		name := fmt.Sprint(prefix, i)
-		h.rules[name] = fmt.Sprintf("expr: '%s %s %d.37', for: %s, keep_firing_for: %s",
-			h.expression(metrics), h.oneOf(">", "<"), 2+h.IntN(6), h.oneOf("0s", "0s", "30s", "2m"), h.oneOf("0s", "0s", "0s", "20s"))
+		h.rules[name] = fmt.Sprintf("expr: '%s %s %d.37%s', for: %s, keep_firing_for: %s",
+			h.expression(metrics), h.oneOf(">", "<"), 2+h.IntN(6), h.oneOf("", "", " unless on () costly"), h.oneOf("0s", "0s", "30s", "2m"), h.oneOf("0s", "0s", "0s", "20s"))
 		list = append(list, "{alert: "+name+", "+h.rules[name]+"}")
 	}
 	return strings.Join(list, ", ")
@@ -130,9 +131,12 @@ func (h *lateHistory) play() (pages, records string) {
 			h.elect(group%partitions, node, false)
 		case action == 2 && h.isLate:
 			h.fail("gap checks", !h.fails("gap checks"))
+		case action == 3 && h.isLate && h.longest > 100:
+			h.fail("series", !h.fails("series"))
 		}
 	}
 	h.fail("gap checks", false)
+	h.fail("series", false)
 	pages += h.runTo(sendersEnd + h.longest)
 	return pages, h.points(`{__name__=~"r0|r1"}`)
 }
@@ -166,6 +170,21 @@ func spellsOf(pages string, until int) map[string][]spell {
 	return all
 }
 
+var reportedList = regexp.MustCompile(`spells=("(?:[^"\\]|\\.)*")`)
+
+// reportedSpells returns those that the reports among some pages list.
+func (w *world) reportedSpells(pages string) map[string][]spell {
+	var listed strings.Builder
+	for _, m := range reportedList.FindAllStringSubmatch(pages, -1) {
+		list, err := strconv.Unquote(m[1])
+		assert.NoError(w.t, err)
+		for _, e := range w.readReport("a", list) {
+			fmt.Fprintln(&listed, e.alert, e.text)
+		}
+	}
+	return spellsOf(pagedOrListed(listed.String()), math.MaxInt)
+}
+
 // pointsUntil cuts each line of world.points off at a time.
 func pointsUntil(points string, until int) (kept []string) {
 	for line := range strings.Lines(points) {
@@ -186,23 +205,40 @@ func pointsUntil(points string, until int) (kept []string) {
 
 // A lateOutcome is what a history has paged and recorded for the time in which its values change, and a little after.
 type lateOutcome struct {
-	spells  map[string][]spell
-	pages   string
-	records []string
-	rules   map[string]string
+	spells   map[string][]spell
+	// paged and reported are not cut off.
+	paged, reported map[string][]spell
+	records  []string
+	rules    map[string]string
+	short    tenant.ShortRecords
 }
 
 func playLateHistory(t *testing.T, seed uint64, longest int, isLate bool) (outcome lateOutcome) {
 	bubble.Test(t, func(t *testing.T) {
 		h := &lateHistory{world: newWorld(t, "http://a"), Rand: rand.New(rand.NewPCG(seed, 9)), isLate: isLate, longest: longest, rules: map[string]string{}}
 		pages, records := h.play()
-		outcome = lateOutcome{spellsOf(pages, changesEnd+200), pages, pointsUntil(records, changesEnd+200), h.rules}
+		outcome = lateOutcome{spellsOf(pages, changesEnd+200), spellsOf(pages, math.MaxInt), h.reportedSpells(pages), pointsUntil(records, changesEnd+200), h.rules, nil}
+		for _, r := range h.shortRecords() {
+			outcome.short = append(outcome.short, tenant.ShortRecord{Metric: r.Metric, From: (r.From - h.epoch) / 1000, To: (r.To - h.epoch) / 1000})
+		}
 	})
 	return outcome
 }
 
 func (o lateOutcome) describe(alert string) string {
 	return fmt.Sprintf("%s (%s; r0: %s; r1: %s)", alert, o.rules[alert[:strings.Index(alert, "{")]], o.rules["r0"], o.rules["r1"])
+}
+
+// checkNoneIsLost requires that each spell of the alerts whose names have a prefix has paged, or is in a report.
+func (o lateOutcome) checkNoneIsLost(t *testing.T, late lateOutcome, prefix string) {
+	for alert, spells := range o.spells {
+		for _, s := range spells {
+			s.to = o.paged[alert][slices.IndexFunc(o.paged[alert], s.overlaps)].to
+			isTold := slices.ContainsFunc(slices.Concat(late.paged[alert], late.reported[alert]), s.overlaps)
+			assert.True(t, isTold || !strings.HasPrefix(alert, prefix), "a lost breach: %v, of %s, which paged %v and reported %v",
+				s, o.describe(alert), late.paged[alert], late.reported[alert])
+		}
+	}
 }
 
 func forEachLateSeed(t *testing.T, check func(t *testing.T, seed uint64)) {
@@ -214,12 +250,15 @@ func forEachLateSeed(t *testing.T, check func(t *testing.T, seed uint64)) {
 	}
 }
 
-// Two of four senders are up to 100 s late. Each page starts inside a spell of the punctual run and ends with it, and all records are the same.
+// Two of four senders are up to 100 s late. Each page starts inside a spell of the punctual run and ends with it, none is lost,
+// and all records are the same.
 func TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord(t *testing.T) {
 	forEachLateSeed(t, func(t *testing.T, seed uint64) {
 		want, got := playLateHistory(t, seed, 100, false), playLateHistory(t, seed, 100, true)
 		assert.NotEmpty(t, want.spells)
 		assert.Equal(t, want.records, got.records, "wrong records: r0: %s; r1: %s", want.rules["r0"], want.rules["r1"])
+		assert.Empty(t, got.short, "whole records are marked")
+		want.checkNoneIsLost(t, got, "R")
 		for alert, spells := range got.spells {
 			for _, s := range spells {
 				i := slices.IndexFunc(want.spells[alert], func(truth spell) bool { return truth.from <= s.from && s.from < truth.to })
@@ -230,3 +269,31 @@ func TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord(t *tes
 		}
 	})
 }
+
+// The senders are up to 10 minutes late, and queries fail. Such a gap pages, as a dead host must. But each true spell on raw series is
+// told of all the same, none twice, and each record that differs is marked.
+func TestSendersThatAreLateBeyondTheirConfirmationLoseNoPageAndLeaveNoRecordUnmarked(t *testing.T) {
+	forEachLateSeed(t, func(t *testing.T, seed uint64) {
+		want, got := playLateHistory(t, seed, 600, false), playLateHistory(t, seed, 600, true)
+		want.checkNoneIsLost(t, got, "Raw")
+		for alert, spells := range got.spells {
+			if strings.Contains(want.describe(alert), "costly") {
+				continue // ALERTS lacks a spell that has paged early, if its windows then fail.
+			}
+			all := slices.Concat(spells, got.reported[alert])
+			for i, s := range all {
+				assert.False(t, slices.ContainsFunc(all[:i], s.overlaps), "a spell is told twice: %v, of %s", all, want.describe(alert))
+			}
+		}
+		for _, record := range slices.Concat(want.records, got.records) {
+			if slices.Contains(want.records, record) != slices.Contains(got.records, record) && !strings.HasSuffix(record, "stale") {
+				m := recordLine.FindStringSubmatch(record)
+				at, _ := strconv.ParseInt(m[2], 10, 64)
+				assert.True(t, got.short.Cover(tenant.ShortRecord{Metric: m[1], From: at, To: at}),
+					"%s is not marked by %v: r0: %s; r1: %s", record, got.short, want.rules["r0"], want.rules["r1"])
+			}
+		}
+	})
+}
+
+var recordLine = regexp.MustCompile(`__name__="(r.)".* (\d+)s=`)

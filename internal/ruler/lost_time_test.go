@@ -36,10 +36,11 @@ func (w *world) withoutLost(found promql.Matrix, coverage *query.Coverage) promq
 
 // withAcceptance returns the tenant, whose setting changes whenever a loss has ended.
 func (w *world) withAcceptance() *tenant.Tenant {
-	if w.acceptedUntil.Load() == 0 {
+	if w.acceptedUntil.Load() == 0 && w.short.Load() == nil {
 		return w.tenant
 	}
 	accepting := *w.tenant
+	accepting.ShortRecords = w.shortRecords()
 	accepting.Settings.LossAcceptedUntil = w.acceptedUntil.Load()
 	return &accepting
 }

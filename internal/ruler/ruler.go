@@ -63,6 +63,8 @@ type Config struct {
 	Notifier   *notify.Client
 	// Samplings, if set, is asked about the recording rules that may sample deltas.
 	Samplings SamplingNotary
+	// NoteShortRecords, if set, is catalog.Catalog.NoteShortRecords.
+	NoteShortRecords func(context.Context, *tenant.Tenant, tenant.ShortRecords) error
 	// History, if set, is told of windows that leave out series of ALERTS.
 	History *history.Recorder
 	// SilentFor, if set, is rpc.Network.SilentFor. Only the lists of rules and alerts go by it.

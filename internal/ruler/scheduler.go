@@ -70,6 +70,7 @@ type Scheduler struct {
 	askers         recentAskers
 	unpaged        unpagedBook
 
+	looks                   atomic.Int64 // see maxLooks
 	passesInOtherTiers      atomic.Int64 // see maxEarlyPasses
 	wholePasses, slowPasses atomic.Int64 // see beginWholePass
 	longestWaitFadesAt      atomic.Int64 // see longestWait

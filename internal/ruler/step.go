@@ -56,6 +56,7 @@ type work struct {
 	// changed and members are the group's last change and the lane's members, as of the last step.
 	changed, members uint64
 	stall            stall
+	look             lookWork
 	confirm          confirmWait
 	// leftBehind is what the rules wait for that the last window has put into a new lane.
 	leftBehind confirmWait
@@ -276,7 +277,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.Inputs = rules.Inputs{
 		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
 		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
-		Unstarted: &s.work.unstarted,
+		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(),
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))

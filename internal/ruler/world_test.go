@@ -86,6 +86,7 @@ type world struct {
 	lostFrom, acceptedUntil atomic.Int64
 	// leavesGaps has the world store what cluster version 8 did. See v8_world_test.go.
 	leavesGaps atomic.Bool
+	short      atomic.Pointer[tenant.ShortRecords]
 	// unfinalized says that the cluster is at the version of the last release.
 	unfinalized atomic.Bool
 	// unanchored has groups saved without an anchor, as they were before cluster version 11.
@@ -162,7 +163,7 @@ func (w *world) start(i int) {
 			URLs: []string{"http://operator"}, TenantURLs: func(string) []string { return w.destinations },
 			Pagers: &w.pager, Transport: w,
 		}),
-		SilentFor: n.network.SilentFor, ClusterVersion: w.clusterVersion,
+		SilentFor: n.network.SilentFor, ClusterVersion: w.clusterVersion, NoteShortRecords: w.noteShortRecords,
 		Members: func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {
 			w.mu.Lock()
@@ -267,7 +268,7 @@ func (w *world) outlook() watermark.Outlook {
 		return (clock+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
 	}
 	limit := at(w.arrived())
-	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit, ReleasedAt: w.releasedAt.Load()}
+	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit, ReleasedAt: w.releasedAt.Load(), LateWrites: w.lateWrites()}
 	if since := w.refusedSince(); since != 0 {
 		o.Tenant = min(at(since), limit)
 		o.Unseen = o.Tenant

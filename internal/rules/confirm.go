@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -25,7 +26,7 @@ import (
 // Nothing here asks which way a gap would move a result: an average, a ratio or a last value can go either way. The rule
 // waits in a lane of its own, and early passes deal with its other outputs meanwhile. gaps.go finds the gaps.
 //
-// A rule that has neither a result nor an alert asks nothing, which is what keeps this cheap.
+// A rule that has neither a result nor an alert asks nothing, which is what keeps this cheap. look.go finds what it has missed.
 
 // A Confirmation says which gaps are old enough to be believed. The zero value believes all.
 type Confirmation struct {
@@ -36,6 +37,8 @@ type Confirmation struct {
 	// Selectors may be nil.
 	Selectors   *Selectors
 	Dependences *Dependences
+	// Suspects are the times at which records may be short, and can be made again. See short_records.go.
+	Suspects tenant.ShortRecords
 	// cutOff has the sources whose gaps have not aged since they fell silent, and cutOffThrough is Through for their series.
 	cutOff        []watermark.Trouble
 	cutOffThrough int64

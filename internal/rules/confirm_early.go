@@ -71,7 +71,7 @@ func (e *replay) confirm(ctx context.Context, window int64, breaches, alerts map
 			}
 		}
 	}
-	if c.Span == 0 || !c.readsRecords() {
+	if c.Span == 0 || !c.mayReadShortRecords() {
 		return breaches, nil
 	}
 	changes := slices.DeleteFunc(e.rule.changesOf(breaches, before, window), func(change alertChange) bool {

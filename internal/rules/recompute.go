@@ -167,7 +167,7 @@ func (m *recomputation) seriesOf(ctx context.Context, v *parser.VectorSelector, 
 		}
 		isShort = isShort || found.isShort
 		if found.hasSurplus {
-			stored += " unless " + g.ownOf(v, found.first)
+			stored += " unless " + g.ownOf(v, found.first, found.last)
 		}
 		if length > 0 {
 			lag = 0
@@ -190,9 +190,9 @@ func (m *recomputation) seriesOf(ctx context.Context, v *parser.VectorSelector, 
 	return quickest.inWindows(series, length.Milliseconds(), offset.Milliseconds()), nil
 }
 
-// A remade is a group's rules of one metric as an expression, which has no result before a first window.
+// A remade is a group's rules of one metric as an expression, which has a result only from a first window to a last.
 type remade struct {
-	first               int64
+	first, last         int64
 	text                string
 	isShort, hasSurplus bool
 }
@@ -213,8 +213,13 @@ func (m *recomputation) recorded(ctx context.Context, g recorderGroup, windows r
 		}
 		parts = append(parts, windows.rule.asRecorded(text))
 	}
-	found.first = windows.first
-	found.text = fmt.Sprintf("(%s) and on () vector(time()) > %.4f", strings.Join(parts, " or "), (float64(windows.first)-0.5)/1000)
+	if !found.isShort { // Any other window may have lost points since, and then its records are the better.
+		first, last := m.suspectIn(g.rules[0].Name, windows.first, windows.last)
+		windows.first, windows.last = g.WindowFrom(g.id, first), g.lastWindow(last)
+	}
+	found.first, found.last = windows.first, windows.last
+	found.text = fmt.Sprintf("(%s) and on () vector(time()) > %.4f < %.4f",
+		strings.Join(parts, " or "), (float64(found.first)-0.5)/1000, (float64(found.last)+0.5)/1000)
 	if windows.first > windows.last {
 		return found, nil
 	}
@@ -234,9 +239,9 @@ func (g recorderGroup) comesBefore(r *Rule) bool {
 	return i < 0 || slices.Index(g.Rules, g.rules[0]) < i
 }
 
-// ownOf returns an expression for those series of a selector whose last point is in one of the group's windows from a first on.
-func (g recorderGroup) ownOf(v *parser.VectorSelector, first int64) string {
-	return fmt.Sprintf("((round(timestamp(%s) * 1000) >= %d) %% %d == %d)", v, first, g.Interval.Milliseconds(), g.WindowFrom(g.id, 0))
+// ownOf returns an expression for those series of a selector whose last point is in one of the group's windows from a first to a last.
+func (g recorderGroup) ownOf(v *parser.VectorSelector, first, last int64) string {
+	return fmt.Sprintf("((round(timestamp(%s) * 1000) >= %d <= %d) %% %d == %d)", v, first, last, g.Interval.Milliseconds(), g.WindowFrom(g.id, 0))
 }
 
 // inWindows returns a subquery for an expression's results in the group's windows, within a range that ends at an offset.

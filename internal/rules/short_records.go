@@ -12,12 +12,15 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 )
 
-// A recording rule writes what the points that have come give, at once, and its records stay. So those that were made
-// during a gap are *short* once the gap is filled.
+// A recording rule waits for young gaps, but not for ever, and its records stay. So those that were made during a longer gap
+// are *short* once that is filled.
 //
-// The invariant: a short record starts and ends no alert. Nothing has to remember which they are. Whenever an alert on
-// records would change, their recorders are evaluated again in the windows that it reads. If that gives the records, the
-// change stands. Otherwise it stands only if it also happens with the recorders in their place: see recompute.go.
+// The invariant: a short record starts and ends no alert. When an alert would change that reads records of a time which late writes
+// have reached, their recorders are evaluated again in those windows. If that gives the records, the change stands. Otherwise
+// it stands only if it also happens with the recorders in their place: see recompute.go.
+
+// auditSamples is about how many records an audit holds at once.
+const auditSamples = 20_000
 
 // roundingError is how far apart two evaluations of the same points may be, for sums that are taken in another order.
 const roundingError = 1e-9
@@ -61,22 +64,38 @@ func (c *confirmer) audit(ctx context.Context, g recorderGroup, first, last, ahe
 	if err != nil {
 		return a, fault{err}
 	}
-	stored, err := c.valuesIn(ctx, g, a, &Rule{Name: key.metric, Expr: expr})
-	if err != nil {
-		return a, err
-	}
-	given, err := c.valuesIn(ctx, g, a, g.rules...)
-	if err != nil {
-		return a, err
-	}
-	for i := range stored {
-		window := first + int64(i)*g.Interval.Milliseconds()
-		if stored[i] != nil && given[i] != nil {
-			a.compare(window, stored[i], given[i])
+	interval := g.Interval.Milliseconds()
+	for from, windows := first, int64(1); from <= a.last; {
+		piece := span{first: from, last: min(from+(windows-1)*interval, a.last)}
+		stored, err := c.valuesIn(ctx, g, piece, &Rule{Name: key.metric, Expr: expr})
+		if err != nil {
+			return a, err
 		}
+		given, err := c.valuesIn(ctx, g, piece, g.rules...)
+		if err != nil {
+			return a, err
+		}
+		series := 1
+		for i := range stored {
+			if series = max(series, len(stored[i]), len(given[i])); stored[i] != nil && given[i] != nil {
+				a.compare(from+int64(i)*interval, stored[i], given[i])
+			}
+		}
+		from, windows = piece.last+interval, min(int64(auditSamples/series)+1, 16*windows)
 	}
 	c.audits[key] = a
 	return a, nil
+}
+
+// suspectIn returns the first and the last time of a span at which a metric's records may be short. The last is before the first if there is none.
+func (c Confirmation) suspectIn(metric string, from, to int64) (first, last int64) {
+	first, last = to+1, from-1
+	for _, s := range c.Suspects {
+		if (s.Metric == "" || s.Metric == metric) && s.From <= to && from <= s.To {
+			first, last = min(first, max(s.From, from)), max(last, min(s.To, to))
+		}
+	}
+	return first, last
 }
 
 // recordValues has a number for each series of one window. It is nil for a pause, which is not stored.
@@ -105,8 +124,8 @@ func valuesDiffer(a, b float64) bool {
 	return math.IsNaN(a) != math.IsNaN(b) || (a != b && math.Abs(a-b) >= roundingError*min(math.Abs(a), math.Abs(b)))
 }
 
-// valuesIn returns what some rules would record in each of an audit's windows. It is nil for one in which any fails.
-func (c *confirmer) valuesIn(ctx context.Context, g recorderGroup, a audit, rules ...*Rule) ([]recordValues, error) {
+// valuesIn returns what some rules would record in each window of a span. It is nil for one in which any fails.
+func (c *confirmer) valuesIn(ctx context.Context, g recorderGroup, a span, rules ...*Rule) ([]recordValues, error) {
 	interval := g.Interval.Milliseconds()
 	all := make([]recordValues, (a.last-a.first)/interval+1)
 	for i := range all {
@@ -141,9 +160,10 @@ func (c *confirmer) valuesIn(ctx context.Context, g recorderGroup, a audit, rule
 	return all, nil
 }
 
-// readsRecords reports whether the rule names a metric that some rule records.
-func (c *confirmer) readsRecords() bool {
-	return slices.ContainsFunc(c.rule.reads, func(s selector) bool { return s.name != "" && c.Dependences.Graph.seesRecorded(s) })
+// mayReadShortRecords reports whether some records may be short, and the rule names a metric that some rule records.
+func (c *confirmer) mayReadShortRecords() bool {
+	return len(c.Suspects) > 0 &&
+		slices.ContainsFunc(c.rule.reads, func(s selector) bool { return s.name != "" && c.Dependences.Graph.seesRecorded(s) })
 }
 
 // withoutShortRecords returns the breaches with those changes undone that only short records bring about. A rule that
@@ -151,7 +171,7 @@ func (c *confirmer) readsRecords() bool {
 func (c *confirmer) withoutShortRecords(
 	ctx context.Context, external External, window int64, changes []alertChange, breaches, before map[string]rulestate.Alert,
 ) (map[string]rulestate.Alert, error) {
-	if !c.readsRecords() {
+	if !c.mayReadShortRecords() {
 		return breaches, nil
 	}
 	result := map[string]rulestate.Alert{}

@@ -89,6 +89,8 @@ type Inputs struct {
 	Lags       []Lag
 	Beginnings *Beginnings
 	Unstarted  *Unstarted
+	// LooksAgain says that the log may note the windows in which an alerting rule fails. See look.go.
+	LooksAgain bool
 }
 
 // A Window is the evaluation of a lane's next window. It can be run again
@@ -269,13 +271,14 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	if err != nil {
 		out = output{at: out.at}
 		change = r.fail(before, err, skipped, &out)
+		change.Unjudged = w.LooksAgain && !r.Recording && (isOverLimit(err) || errors.Is(err, ErrSetAside))
 	}
 	change.Error = cmp.Or(change.Error, w.duplicates.drop(r, &out))
 	if len(change.Appeared) > 0 {
 		w.withNewSeries = append(w.withNewSeries, r)
 	}
 	w.out.merge(r, out)
-	if size(change) > 0 || change.Error != before.Error {
+	if size(change) > 0 || change.Error != before.Error || change.Unjudged {
 		w.keep(change)
 	}
 	return nil

@@ -46,7 +46,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	samplings := sampling.Notary{Engine: engine, Catalog: n.catalog}
 	scheduler := ruler.NewScheduler(ruler.Config{
-		Samplings: samplings,
+		Samplings: samplings, NoteShortRecords: n.catalog.NoteShortRecords,
 		Inherited: n.catalog.Inherited, Guard: n.guard, Members: n.memberIDs, SilentFor: n.network.SilentFor, History: n.history,
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks.ByTerms(), Engine: engine, Processors: n.scheduler, Writer: writer,
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, Partitions: n.catalog.Cluster().Partitions,

@@ -37,11 +37,12 @@ type Tenant struct {
 	// RaisedFromDays is the shortest retention that it has had, or 0 if its retention was never raised.
 	RaisedFromDays float64
 	// Expiring says that shards may have dropped expired points since its retention was last raised.
-	Expiring   bool
-	Rejections Rejections
-	Samplings  Samplings
-	Learned    LearnedLabels
-	TagKeys    TagKeys
+	Expiring     bool
+	Rejections   Rejections
+	Samplings    Samplings
+	ShortRecords ShortRecords
+	Learned      LearnedLabels
+	TagKeys      TagKeys
 	// Renamings are its latest, which need not be under way any more.
 	Renamings   []Renaming
 	FormerRules FormerRules

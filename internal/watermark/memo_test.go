@@ -16,7 +16,7 @@ func TestAKeptOutlookIsTheOneThatWouldBeComputed(t *testing.T) {
 	check := func() {
 		for _, terms := range []Terms{a, lenient, a, lenient} {
 			got := r.state.Outlook(terms)
-			got.ReleasedAt, got.OnTimeSince = 0, 0
+			got.ReleasedAt, got.OnTimeSince, got.LateWrites = 0, 0, nil
 			require.Equal(t, r.state.computeOutlook(terms), got)
 			got.WithPatience(minute).Merge(r.state.Outlook(a)).WithSiblings() // None of these may change what is kept.
 		}

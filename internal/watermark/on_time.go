@@ -24,22 +24,31 @@ type lateWrites struct {
 	// at is when each had its last, and knownSince when the partition began to note them, or zero.
 	at         map[string]int64
 	knownSince int64
+	// passed has those that the watermark had passed. See late_writes.go.
+	passed map[string]LateWrites
 }
 
-func newLateWrites() lateWrites { return lateWrites{at: map[string]int64{}} }
+func newLateWrites() lateWrites {
+	return lateWrites{at: map[string]int64{}, passed: map[string]LateWrites{}}
+}
 
 func (l lateWrites) toProto() []*watermarkpb.Release { return codec.ConvertMap(l.at, releaseToProto) }
 
-// NoteOldest takes the oldest timestamp of a batch that has come through an intake. Like Apply, it is for the log's entries.
-func (s *State) NoteOldest(tenant string, oldest int64) {
+// NoteOldest takes the oldest timestamp of a batch that has come through an intake, and whether the watermark has Passed it.
+// Like Apply, it is for the log's entries.
+func (s *State) NoteOldest(tenant string, oldest int64, isPassed bool) {
 	age := s.Heard() - oldest
-	if age < leastWatchedLateness {
+	if age < leastWatchedLateness && !isPassed {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t := s.teams[tenant]; t == nil || age >= t.Lateness {
+	t := s.teams[tenant]
+	if age >= leastWatchedLateness && (t == nil || age >= t.Lateness) {
 		s.noteLate(tenant)
+	}
+	if isPassed || t == nil { // Passed knows nothing of a tenant that has long been silent here.
+		s.notePassed(tenant, oldest)
 	}
 }
 
@@ -56,6 +65,7 @@ func (s *State) watchLateWrites(expire bool) {
 	case s.late.knownSince == 0:
 		s.late.knownSince = s.Heard()
 	case expire:
+		s.forgetPassed()
 		s.late.knownSince = max(s.late.knownSince, s.Heard()-retention)
 		maps.DeleteFunc(s.late.at, func(_ string, at int64) bool { return at <= s.late.knownSince })
 	}

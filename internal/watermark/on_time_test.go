@@ -17,9 +17,9 @@ func TestATenantIsOnTimeUntilAWriteIsLate(t *testing.T) {
 		onTime bool
 	}{
 		"a node is lost":                {func(*rig, Terms) {}, true},
-		"a write is just in time":       {func(r *rig, a Terms) { r.state.NoteOldest("a", r.now-a.Lateness+1) }, true},
-		"a write is late":               {func(r *rig, a Terms) { r.state.NoteOldest("a", r.now-a.Lateness) }, false},
-		"another tenant's is":           {func(r *rig, _ Terms) { r.state.NoteOldest("b", 0) }, true},
+		"a write is just in time":       {func(r *rig, a Terms) { r.state.NoteOldest("a", r.now-a.Lateness+1, false) }, true},
+		"a write is late":               {func(r *rig, a Terms) { r.state.NoteOldest("a", r.now-a.Lateness, false) }, false},
+		"another tenant's is":           {func(r *rig, _ Terms) { r.state.NoteOldest("b", 0, false) }, true},
 		"a retry is just in time":       {hold(Backlog, 14*second), true},
 		"another partition's is late":   {hold(Backlog, 15*second), false},
 		"one may be stored, unanswered": {hold(InFlight, 15*second), false},
@@ -50,7 +50,7 @@ func TestNoTenantIsKnownToBeOnTimeBeforeAnUpgradeIsFinalized(t *testing.T) {
 	r := newRig(t)
 	r.pass(minute)
 	before := r.state.Snapshot()
-	r.state.NoteOldest("a", 0)
+	r.state.NoteOldest("a", 0, false)
 	require.Zero(t, r.outlook(usual("a")).OnTimeSince)
 	require.Equal(t, before, r.state.Snapshot())
 }

@@ -73,6 +73,8 @@ type Outlook struct {
 	// OnTimeSince is when a write last came later than the lateness, or zero if that is not known: see IsOnTimeSince.
 	// Append and Merge leave it out.
 	OnTimeSince int64 `json:"-"`
+	// LateWrites are those that the watermark had passed. Append and Merge leave them out.
+	LateWrites LateWrites `json:"-"`
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
@@ -202,7 +204,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := s.keptOutlook(t)
 	o.ReleasedAt = s.releases[t.Tenant]
-	o.OnTimeSince = s.onTimeSince(t)
+	o.OnTimeSince, o.LateWrites = s.onTimeSince(t), s.late.passed[t.Tenant]
 	return o
 }
 

@@ -23,6 +23,7 @@ func (s *State) Snapshot() []byte {
 		Trials:   codec.ConvertMap(s.trials, trialToProto),
 
 		LateWrites: s.late.toProto(), LateWritesSince: s.late.knownSince, LeaptAt: s.leaptAt,
+		PassedWrites: s.late.passedToProto(),
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(s.troubles)) {
 		for _, t := range s.troubles[tenant] {
@@ -55,6 +56,9 @@ func Restore(snapshot []byte) (*State, error) {
 	s.now, s.late.knownSince, s.leaptAt = m.Now, m.LateWritesSince, m.LeaptAt
 	for _, l := range m.LateWrites {
 		s.late.at[string(l.Tenant)] = l.At
+	}
+	for _, w := range m.PassedWrites {
+		s.late.passed[string(w.Tenant)] = append(s.late.passed[string(w.Tenant)], LateWriteFromProto(w))
 	}
 	s.version = release.Version(m.Version)
 	s.longestHorizon = m.LongestHorizon

@@ -23,4 +23,5 @@ const (
 	versionShortOutages       = 11
 	versionLastHosts          = 11
 	versionUnorderedBacklogs  = 11
+	versionLookingAgain       = 12
 )

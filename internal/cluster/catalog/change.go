@@ -186,6 +186,8 @@ type Change struct {
 	NoteSamplings  *NoteSamplings `json:"note_samplings,omitempty"`
 	// So is Regions.
 	Regions *RegionChange `json:"regions,omitempty"`
+	// NoteShortRecords is made from cluster version 12.
+	NoteShortRecords *NoteShortRecords `json:"note_short_records,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -292,6 +294,8 @@ func (s *state) apply(c Change) (err error) {
 		s.deleteGroups(*c.DeleteGroups)
 	case c.FinishRevisions != nil:
 		s.finishRevisions(*c.FinishRevisions)
+	case c.NoteShortRecords != nil:
+		err = s.noteShortRecords(*c.NoteShortRecords)
 	case c.NoteSamplings != nil:
 		err = s.noteSamplings(*c.NoteSamplings)
 	case c.SkipWindows != nil:

@@ -98,7 +98,7 @@ func (s *state) tokensByTenant(wanted func(id string) bool) map[string][]Token {
 func (r TenantRecord) withNotesOf(from TenantRecord) TenantRecord {
 	r.RaisedFromDays, r.Rejections, r.Learned, r.TagKeys = from.RaisedFromDays, from.Rejections, from.Learned, from.TagKeys
 	r.TokensMade, r.KeptNames, r.Renamings, r.FormerRules = from.TokensMade, from.KeptNames, from.Renamings, from.FormerRules
-	r.Expiring, r.Samplings = r.Expiring || from.Expiring, from.Samplings
+	r.Expiring, r.Samplings, r.ShortRecords = r.Expiring || from.Expiring, from.Samplings, from.ShortRecords
 	return r
 }
 

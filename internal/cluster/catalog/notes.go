@@ -14,7 +14,8 @@ type Notes struct {
 	Learned     tenant.LearnedLabels `json:"learned,omitempty"`
 	TagKeys     tenant.TagKeys       `json:"tag_keys,omitzero"`
 	// Samplings have all ended, since a restored group gets a new ID.
-	Samplings tenant.Samplings `json:"samplings,omitempty"`
+	Samplings    tenant.Samplings    `json:"samplings,omitempty"`
+	ShortRecords tenant.ShortRecords `json:"short_records,omitempty"`
 	// Expiring says that points have been dropped for their age.
 	Expiring bool `json:"expiring,omitempty"`
 	// Running says that the hosts may have been writing here without their tags, so that those are a change.
@@ -25,7 +26,7 @@ type Notes struct {
 
 // IsEmpty reports whether there is nothing to adopt.
 func (n Notes) IsEmpty() bool {
-	return len(n.Rejections)+len(n.Samplings)+len(n.FormerRules)+len(n.Learned)+n.TagKeys.Len() == 0 && !n.Expiring
+	return len(n.Rejections)+len(n.Samplings)+len(n.ShortRecords)+len(n.FormerRules)+len(n.Learned)+n.TagKeys.Len() == 0 && !n.Expiring
 }
 
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
@@ -47,6 +48,7 @@ func (s *state) adoptNotes(c AdoptNotes) error {
 	for _, sampling := range c.Samplings {
 		record.Samplings = record.Samplings.With(sampling)
 	}
+	record.ShortRecords = record.ShortRecords.With(c.ShortRecords)
 	record.Expiring = record.Expiring || c.Expiring
 	all := tenant.LearnedLabels{}
 	for key, learned := range c.Learned {
@@ -73,6 +75,9 @@ func (c *Catalog) RestoreNotes(ctx context.Context, t *tenant.Tenant, notes Note
 		if err := c.Apply(ctx, Change{NoteTagKeys: &NoteTagKeys{t.ID, t.Generation, notes.TagKeys}}); err != nil {
 			return err
 		}
+	}
+	if len(notes.ShortRecords) > 0 && c.Versions().Current.WritesV11() {
+		return invalid("the backup has records that are marked as incomplete; finalize the upgrade first")
 	}
 	if notes.Running && notes.TakenAt != 0 {
 		notes.Learned, notes.Running = maps.Clone(notes.Learned), false

@@ -50,7 +50,7 @@ func (p *Pager) jsonBytes() int {
 func (s *state) tenantBytes(id string) int {
 	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
-	bytes += s.Tenants[id].Samplings.Bytes() + s.Tenants[id].TagKeys.Bytes() + s.Tenants[id].Region.Handover.Bytes()
+	bytes += s.Tenants[id].Samplings.Bytes() + s.Tenants[id].ShortRecords.Bytes() + s.Tenants[id].TagKeys.Bytes() + s.Tenants[id].Region.Handover.Bytes()
 	bytes += s.Tenants[id].Region.Retired.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
@@ -98,6 +98,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.AllowFor.Tenant, 0
 	case c.AdoptNotes != nil:
 		return c.AdoptNotes.Tenant, 0
+	case c.NoteShortRecords != nil:
+		return c.NoteShortRecords.Tenant, 0
 	case c.NoteSamplings != nil:
 		return c.NoteSamplings.Tenant, 0
 	case c.NoteTagKeys != nil:

@@ -101,6 +101,8 @@ type TenantRecord struct {
 	RestoredThrough int64       `json:"restored_through,omitempty"`
 	// Samplings are kept from cluster version 11.
 	Samplings tenant.Samplings `json:"samplings,omitempty"`
+	// ShortRecords are kept from cluster version 12.
+	ShortRecords tenant.ShortRecords `json:"short_records,omitempty"`
 	// Awaiting is kept from cluster version 11.
 	Awaiting tenant.Awaiting `json:"awaiting,omitzero"`
 	// So is Region.
@@ -289,7 +291,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	}
 	s.tenants[id] = &tenant.Tenant{
 		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
-		Samplings: r.Samplings, Awaiting: r.Awaiting, Region: r.Region,
+		Samplings: r.Samplings, ShortRecords: r.ShortRecords, Awaiting: r.Awaiting, Region: r.Region,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays, Rejections: r.Rejections, Renamings: r.Renamings,
 		FormerRules: r.FormerRules, Expiring: r.Expiring, Learned: r.Learned, TagKeys: r.TagKeys, Deletions: r.Deletions,
 		Losses: s.lossesOf(r), RestoredThrough: r.RestoredThrough, Local: new(tenant.Local),

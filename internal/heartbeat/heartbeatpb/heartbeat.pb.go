@@ -617,7 +617,9 @@ type Reading struct {
 	// From cluster version 11 on, 1 if some of the tenant's senders have yet to confirm a leap of the date, and 2 if some stay behind it.
 	Date uint32 `protobuf:"varint,5,opt,name=date,proto3" json:"date,omitempty"`
 	// From cluster version 11 on, and unless it is 0, since when all of the tenant's writes to the partition have been on time.
-	OnTimeSince   int64 `protobuf:"varint,6,opt,name=on_time_since,json=onTimeSince,proto3" json:"on_time_since,omitempty"`
+	OnTimeSince int64 `protobuf:"varint,6,opt,name=on_time_since,json=onTimeSince,proto3" json:"on_time_since,omitempty"`
+	// From cluster version 12 on.
+	LateWrites    []*watermarkpb.LateWrite `protobuf:"bytes,40,rep,name=late_writes,json=lateWrites,proto3" json:"late_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *Reading) GetOnTimeSince() int64 {
 	return 0
 }
 
+func (x *Reading) GetLateWrites() []*watermarkpb.LateWrite {
+	if x != nil {
+		return x.LateWrites
+	}
+	return nil
+}
+
 var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -756,7 +765,7 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12\x12\n" +
 	"\x04dead\x18\x04 \x03(\x06R\x04dead\"C\n" +
 	"\bReadings\x127\n" +
-	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xee\x01\n" +
+	"\breadings\x18\x01 \x03(\v2\x1b.tidemark.heartbeat.ReadingR\breadings\"\xae\x02\n" +
 	"\aReading\x12\x18\n" +
 	"\aoutlook\x18\x01 \x01(\fR\aoutlook\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x03R\x04tick\x12.\n" +
@@ -764,7 +773,9 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\bgiven_up\x18\x04 \x03(\v2\x18.tidemark.watermark.WaitR\agivenUp\x12\x18\n" +
 	"\awritten\x18\x0f \x01(\x04R\awritten\x12\x12\n" +
 	"\x04date\x18\x05 \x01(\rR\x04date\x12\"\n" +
-	"\ron_time_since\x18\x06 \x01(\x03R\vonTimeSinceB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
+	"\ron_time_since\x18\x06 \x01(\x03R\vonTimeSince\x12>\n" +
+	"\vlate_writes\x18( \x03(\v2\x1d.tidemark.watermark.LateWriteR\n" +
+	"lateWritesB@Z>github.com/harborlight/tidemark/internal/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
@@ -791,6 +802,7 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*watermarkpb.Heartbeat)(nil), // 8: tidemark.watermark.Heartbeat
 	(*watermarkpb.Terms)(nil),     // 9: tidemark.watermark.Terms
 	(*watermarkpb.Wait)(nil),      // 10: tidemark.watermark.Wait
+	(*watermarkpb.LateWrite)(nil), // 11: tidemark.watermark.LateWrite
 }
 var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	8,  // 0: tidemark.heartbeat.Message.heartbeat:type_name -> tidemark.watermark.Heartbeat
@@ -801,11 +813,12 @@ var file_internal_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
 	7,  // 5: tidemark.heartbeat.Readings.readings:type_name -> tidemark.heartbeat.Reading
 	10, // 6: tidemark.heartbeat.Reading.waits:type_name -> tidemark.watermark.Wait
 	10, // 7: tidemark.heartbeat.Reading.given_up:type_name -> tidemark.watermark.Wait
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 8: tidemark.heartbeat.Reading.late_writes:type_name -> tidemark.watermark.LateWrite
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_heartbeat_heartbeatpb_heartbeat_proto_init() }

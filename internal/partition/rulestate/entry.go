@@ -44,7 +44,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
 			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names, PagesEnd: m.PagesEnd,
 			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
-			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members,
+			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members, Definitions: m.Definitions,
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
@@ -54,6 +54,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		}
 	case *rulestatepb.Op_Adopt:
 		return d.adopt(op.Adopt)
+	case *rulestatepb.Op_Look:
+		return d.look(op.Look)
 	case *rulestatepb.Op_Owe:
 		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Recover:
@@ -102,7 +104,7 @@ func (d Define) toProto() *rulestatepb.Op {
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
 		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names, PagesEnd: d.PagesEnd,
 		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
-		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members,
+		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members, Definitions: d.Definitions,
 	}}}
 }
 
@@ -162,6 +164,7 @@ func (c Change) toProto() *rulestatepb.Change {
 	return &rulestatepb.Change{
 		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Results: c.Results.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
 		Drop: codec.Convert(c.Drop, bytesOf), Appeared: codec.Convert(c.Appeared, bytesOf), Vanished: codec.Convert(c.Vanished, bytesOf),
+		Unjudged: c.Unjudged,
 	}
 }
 
@@ -169,6 +172,7 @@ func (d *decoder) change(m *rulestatepb.Change) Change {
 	return Change{
 		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Results: resultsFromProto(m.Results), Put: codec.Convert(m.Put, d.alert),
 		Drop: codec.Convert(m.Drop, d.labels), Appeared: codec.Convert(m.Appeared, d.labels), Vanished: codec.Convert(m.Vanished, d.labels),
+		Unjudged: m.Unjudged,
 	}
 }
 

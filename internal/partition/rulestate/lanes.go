@@ -228,7 +228,7 @@ func (s *State) moveLane(g *Group) {
 func (s *State) join(g Group, side *Group) {
 	g.Members, g.Rules = g.Members.with(side.Members.Names), rulesOf(&g, side)
 	g.First, g.Last = cmp.Or(g.First, side.First), max(g.Last, side.Last)
-	g.DoubtedUntil = max(g.DoubtedUntil, side.DoubtedUntil)
+	g.DoubtedUntil, g.LookedAt = max(g.DoubtedUntil, side.DoubtedUntil), min(g.LookedAt, side.LookedAt)
 	s.groups[g.ID] = &g
 	s.inheritAhead(g.ID, side.ID)
 	s.dropLane(side)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // An Op is one change to a rule state. Where it has a Group, that is the ID of a lane.
@@ -35,6 +36,8 @@ type Define struct {
 	// Names has a Rule.Name beside each of the first rules. A new rule takes over the Since of one with the same name that
 	// is dropped, so that an edit of its labels leaves no window unjudged.
 	Names []uint64
+	// Definitions has a Rule.Definition beside each of the first rules.
+	Definitions []uint64
 	// KeepGaps are the rules, in order, whose gap stays in the state until the next Define even if they are dropped.
 	KeepGaps []RuleKey
 	// FormerGaps has the state remember the gaps that are not kept, and give back to KeepGaps those that it remembers.
@@ -78,8 +81,13 @@ func (d Define) apply(s *State) bool {
 	for i := range min(len(d.Names), len(d.Rules)) {
 		names[d.Rules[i]] = d.Names[i]
 	}
+	definitions := map[RuleKey]uint64{}
+	for i := range min(len(d.Definitions), len(d.Rules)) {
+		definitions[d.Rules[i]] = d.Definitions[i]
+	}
 	for _, key := range keys {
 		r := g.Rule(key)
+		r.define(definitions[key], d.Next)
 		name, named := names[key]
 		r.Name = name
 		if r.Since == 0 {
@@ -132,6 +140,8 @@ type Change struct {
 	// Gap, unless it is zero, replaces the rule's. So do Results.
 	Gap     Gap
 	Results Results
+	// Unjudged says that an alerting rule had no result, for a reason that may pass.
+	Unjudged bool
 }
 
 func (a Advance) apply(s *State) bool {
@@ -156,6 +166,9 @@ func (a Advance) apply(s *State) bool {
 				r.Error = c.Error
 				if !c.Gap.IsZero() {
 					r.Gap = c.Gap
+				}
+				if c.Unjudged {
+					r.noteUnjudged(a.Window)
 				}
 				r.Results = cmp.Or(c.Results, r.Results)
 				r.Alerts = s.changeAlerts(&g, r, c)
@@ -230,7 +243,7 @@ func (w Rewind) apply(s *State) bool {
 	if w.Remember {
 		g.Left, g.SetBack = g.Next, g.Last-w.At
 	}
-	g.Next, g.Paces = w.Next, nil
+	g.Next, g.Paces, g.LookedAt = w.Next, nil, min(g.LookedAt, w.At)
 	delete(s.ahead, g.ID)
 	g.Last = min(g.Last, w.At-1)
 	g.Rules = slices.Clone(g.Rules)
@@ -240,7 +253,7 @@ func (w Rewind) apply(s *State) bool {
 	for i := range g.Rules {
 		r := &g.Rules[i]
 		s.adopt(&g, r, math.MaxInt64)
-		r.First = min(r.First, w.Next)
+		r.First, r.DefinedAt, r.Unjudged = min(r.First, w.Next), min(r.DefinedAt, w.Next), watermark.Span{}
 		r.Gap = r.Gap.endedBy(w.At)
 		if max(r.Results.From, r.Results.To, r.Results.Again) > w.At {
 			r.Results = Results{}

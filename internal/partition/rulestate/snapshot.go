@@ -96,7 +96,7 @@ func (g *Group) toProto(ahead *Ahead) *rulestatepb.Group {
 		Id: g.ID, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
 		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
 		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: ahead.toProto(), Of: g.Of, Names: g.Members.Names,
-		DoubtedUntil: g.DoubtedUntil,
+		DoubtedUntil: g.DoubtedUntil, LookedAt: g.LookedAt,
 	}
 }
 
@@ -105,7 +105,7 @@ func (d *decoder) group(m *rulestatepb.Group) *Group {
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
 		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
 		Rules: codec.Convert(m.Rules, d.rule), Of: m.Of, Members: Members{Names: m.Names, Only: m.Of != 0},
-		DoubtedUntil: m.DoubtedUntil,
+		DoubtedUntil: m.DoubtedUntil, LookedAt: m.LookedAt,
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)
@@ -118,7 +118,7 @@ func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 func (r Rule) toProto() *rulestatepb.Rule {
 	return &rulestatepb.Rule{
 		Key: uint64(r.Key), Name: r.Name, First: r.First, Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
-		Results: r.Results.toProto(),
+		Results: r.Results.toProto(), Definition: r.Definition, DefinedAt: r.DefinedAt, Unjudged: spanToProto(r.Unjudged),
 		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
 			m := a.toProto()
 			m.Page = a.page
@@ -135,7 +135,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 
 func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 	r := Rule{Key: RuleKey(m.Key), Name: m.Name, First: m.First, Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
-	r.Results = resultsFromProto(m.Results)
+	r.Results, r.Definition, r.DefinedAt, r.Unjudged = resultsFromProto(m.Results), m.Definition, m.DefinedAt, spanFromProto(m.Unjudged)
 	if len(m.Alerts) > 0 {
 		r.Alerts = make(map[string]Alert, len(m.Alerts))
 	}

@@ -6,7 +6,8 @@
 //
 //   - Every change to a group names the window that it expects to be next, and is
 //     refused otherwise. So each window counts once and in order, whoever led.
-//     Only a Rewind, after a wrong date, has windows evaluated again.
+//     Only a Rewind, after a wrong date, has windows evaluated again. A Look adds
+//     the spells that they have missed.
 //   - An alert that starts to fire opens a Page in the same change, and closes it
 //     when it stops. A page outlives its alert, rule and group until it is discarded.
 //   - An alert may start or stop firing ahead of its group's windows, which then do not page for it again. See early.go.
@@ -47,6 +48,8 @@ type Group struct {
 	Left, SetBack int64
 	// DoubtedUntil is the latest time at which a spell that begins may be due to a recovery, or 0. See held.go.
 	DoubtedUntil int64
+	// LookedAt is the time up to which the lane has looked again at the windows that late writes have reached. See look.go.
+	LookedAt int64
 	// Paces are written only at cluster version 8.
 	Paces Paces
 	// Rules are sorted by key.
@@ -97,6 +100,12 @@ type Rule struct {
 	Gap Gap
 	// Results are those of a recording rule.
 	Results Results
+	// Definition is a hash of all that decides the rule's results and its windows, which it has had from the window DefinedAt on.
+	// Both are 0 if it was last defined before cluster version 12.
+	Definition uint64
+	DefinedAt  int64
+	// Unjudged spans the windows of an alerting rule that are to be looked at again, since it had no result in them.
+	Unjudged watermark.Span
 }
 
 // spent reports whether a rule is retired and has nothing left to keep.

@@ -1075,7 +1075,9 @@ type Snapshot struct {
 	LateWrites      []*Release `protobuf:"bytes,13,rep,name=late_writes,json=lateWrites,proto3" json:"late_writes,omitempty"`
 	LateWritesSince int64      `protobuf:"varint,14,opt,name=late_writes_since,json=lateWritesSince,proto3" json:"late_writes_since,omitempty"`
 	// And this, which is when the last leap of the date ended.
-	LeaptAt       int64 `protobuf:"varint,15,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
+	LeaptAt int64 `protobuf:"varint,15,opt,name=leapt_at,json=leaptAt,proto3" json:"leapt_at,omitempty"`
+	// These need cluster version 12.
+	PassedWrites  []*LateWrite `protobuf:"bytes,40,rep,name=passed_writes,json=passedWrites,proto3" json:"passed_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1215,13 @@ func (x *Snapshot) GetLeaptAt() int64 {
 		return x.LeaptAt
 	}
 	return 0
+}
+
+func (x *Snapshot) GetPassedWrites() []*LateWrite {
+	if x != nil {
+		return x.PassedWrites
+	}
+	return nil
 }
 
 // A Trial lasts until a tenant's sources have confirmed a leap of the date.
@@ -3272,6 +3281,68 @@ func (x *LateStream) GetSeen() int64 {
 	return 0
 }
 
+// A LateWrite stands for writes that came up to a time, with points from the oldest on that the watermark had passed.
+type LateWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is empty in a reading.
+	Tenant        []byte `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	At            int64  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Oldest        int64  `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateWrite) Reset() {
+	*x = LateWrite{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateWrite) ProtoMessage() {}
+
+func (x *LateWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateWrite.ProtoReflect.Descriptor instead.
+func (*LateWrite) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LateWrite) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *LateWrite) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *LateWrite) GetOldest() int64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 var File_internal_watermark_watermarkpb_watermark_proto protoreflect.FileDescriptor
 
 const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
@@ -3365,7 +3436,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xad\x05\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xf1\x05\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -3383,7 +3454,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\vlate_writes\x18\r \x03(\v2\x1b.tidemark.watermark.ReleaseR\n" +
 	"lateWrites\x12*\n" +
 	"\x11late_writes_since\x18\x0e \x01(\x03R\x0flateWritesSince\x12\x19\n" +
-	"\bleapt_at\x18\x0f \x01(\x03R\aleaptAt\"\xa0\x01\n" +
+	"\bleapt_at\x18\x0f \x01(\x03R\aleaptAt\x12B\n" +
+	"\rpassed_writes\x18( \x03(\v2\x1d.tidemark.watermark.LateWriteR\fpassedWrites\"\xa0\x01\n" +
 	"\x05Trial\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12.\n" +
 	"\x04leap\x18\x02 \x01(\v2\x1a.tidemark.watermark.MomentR\x04leap\x12\x14\n" +
@@ -3589,7 +3661,11 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05usual\x18\x03 \x01(\x12R\x05usual\x12\x1c\n" +
 	"\tcandidate\x18\x04 \x01(\x12R\tcandidate\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x12\n" +
-	"\x04seen\x18\x06 \x01(\x03R\x04seenB@Z>github.com/harborlight/tidemark/internal/watermark/watermarkpbb\x06proto3"
+	"\x04seen\x18\x06 \x01(\x03R\x04seen\"K\n" +
+	"\tLateWrite\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x03R\x06oldestB@Z>github.com/harborlight/tidemark/internal/watermark/watermarkpbb\x06proto3"
 
 var (
 	file_internal_watermark_watermarkpb_watermark_proto_rawDescOnce sync.Once
@@ -3603,7 +3679,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),       // 0: tidemark.watermark.Entry
 	(*Tick)(nil),        // 1: tidemark.watermark.Tick
@@ -3637,6 +3713,7 @@ var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Inherited)(nil),   // 29: tidemark.watermark.Inherited
 	(*Roll)(nil),        // 30: tidemark.watermark.Roll
 	(*LateStream)(nil),  // 31: tidemark.watermark.LateStream
+	(*LateWrite)(nil),   // 32: tidemark.watermark.LateWrite
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
@@ -3657,37 +3734,38 @@ var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	15, // 15: tidemark.watermark.Snapshot.evidence:type_name -> tidemark.watermark.Evidence
 	13, // 16: tidemark.watermark.Snapshot.trials:type_name -> tidemark.watermark.Trial
 	6,  // 17: tidemark.watermark.Snapshot.late_writes:type_name -> tidemark.watermark.Release
-	17, // 18: tidemark.watermark.Trial.leap:type_name -> tidemark.watermark.Moment
-	14, // 19: tidemark.watermark.Trial.witnesses:type_name -> tidemark.watermark.Witness
-	18, // 20: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
-	17, // 21: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
-	19, // 22: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
-	16, // 23: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
-	17, // 24: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
-	29, // 25: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
-	8,  // 26: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
-	21, // 27: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
-	23, // 28: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
-	24, // 29: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
-	17, // 30: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
-	20, // 31: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
-	22, // 32: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
-	26, // 33: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
-	26, // 34: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
-	17, // 35: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
-	26, // 36: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	26, // 37: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	9,  // 38: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	11, // 39: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	29, // 40: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	30, // 41: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	5,  // 42: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
-	26, // 43: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	32, // 18: tidemark.watermark.Snapshot.passed_writes:type_name -> tidemark.watermark.LateWrite
+	17, // 19: tidemark.watermark.Trial.leap:type_name -> tidemark.watermark.Moment
+	14, // 20: tidemark.watermark.Trial.witnesses:type_name -> tidemark.watermark.Witness
+	18, // 21: tidemark.watermark.Evidence.rough:type_name -> tidemark.watermark.RoughSpan
+	17, // 22: tidemark.watermark.Evidence.hindered:type_name -> tidemark.watermark.Moment
+	19, // 23: tidemark.watermark.Evidence.teams:type_name -> tidemark.watermark.Team
+	16, // 24: tidemark.watermark.Evidence.brakes:type_name -> tidemark.watermark.Brake
+	17, // 25: tidemark.watermark.RoughSpan.end:type_name -> tidemark.watermark.Moment
+	29, // 26: tidemark.watermark.RoughSpan.inherited:type_name -> tidemark.watermark.Inherited
+	8,  // 27: tidemark.watermark.Team.terms:type_name -> tidemark.watermark.Terms
+	21, // 28: tidemark.watermark.Team.sources:type_name -> tidemark.watermark.Source
+	23, // 29: tidemark.watermark.Team.doubts:type_name -> tidemark.watermark.Doubt
+	24, // 30: tidemark.watermark.Team.given_up:type_name -> tidemark.watermark.Wait
+	17, // 31: tidemark.watermark.Team.failed:type_name -> tidemark.watermark.Moment
+	20, // 32: tidemark.watermark.Team.channels:type_name -> tidemark.watermark.Channel
+	22, // 33: tidemark.watermark.Source.pauses:type_name -> tidemark.watermark.Pause
+	26, // 34: tidemark.watermark.Doubt.from:type_name -> tidemark.watermark.Ceiling
+	26, // 35: tidemark.watermark.Doubt.own:type_name -> tidemark.watermark.Ceiling
+	17, // 36: tidemark.watermark.Doubt.last_failure:type_name -> tidemark.watermark.Moment
+	26, // 37: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	26, // 38: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	9,  // 39: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	11, // 40: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	29, // 41: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	30, // 42: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	5,  // 43: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	26, // 44: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -3708,7 +3786,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

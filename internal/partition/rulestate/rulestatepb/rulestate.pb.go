@@ -89,6 +89,7 @@ type Op struct {
 	//	*Op_Turn
 	//	*Op_Outages
 	//	*Op_Adopt
+	//	*Op_Look
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -293,6 +294,15 @@ func (x *Op) GetAdopt() *Adopt {
 	return nil
 }
 
+func (x *Op) GetLook() *Look {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Look); ok {
+			return x.Look
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -369,6 +379,10 @@ type Op_Adopt struct {
 	Adopt *Adopt `protobuf:"bytes,40,opt,name=adopt,proto3,oneof"`
 }
 
+type Op_Look struct {
+	Look *Look `protobuf:"bytes,50,opt,name=look,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -404,6 +418,8 @@ func (*Op_Turn) isOp_Op() {}
 func (*Op_Outages) isOp_Op() {}
 
 func (*Op_Adopt) isOp_Op() {}
+
+func (*Op_Look) isOp_Op() {}
 
 // Adopt replaces the groups and pages of a standby's tenants. It needs cluster version 11.
 type Adopt struct {
@@ -491,7 +507,9 @@ type Define struct {
 	// From cluster version 9.
 	Members uint64 `protobuf:"fixed64,14,opt,name=members,proto3" json:"members,omitempty"`
 	// From cluster version 10.
-	PagesEnd      int64 `protobuf:"varint,40,opt,name=pages_end,json=pagesEnd,proto3" json:"pages_end,omitempty"`
+	PagesEnd int64 `protobuf:"varint,40,opt,name=pages_end,json=pagesEnd,proto3" json:"pages_end,omitempty"`
+	// From cluster version 12: beside each rule, a hash of all that decides its results and its windows.
+	Definitions   []uint64 `protobuf:"fixed64,50,rep,packed,name=definitions,proto3" json:"definitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +647,13 @@ func (x *Define) GetPagesEnd() int64 {
 		return x.PagesEnd
 	}
 	return 0
+}
+
+func (x *Define) GetDefinitions() []uint64 {
+	if x != nil {
+		return x.Definitions
+	}
+	return nil
 }
 
 // A Pace says when a group had its windows. It needs cluster version 8.
@@ -936,7 +961,9 @@ type Change struct {
 	Vanished [][]byte               `protobuf:"bytes,6,rep,name=vanished,proto3" json:"vanished,omitempty"`
 	Gap      *Gap                   `protobuf:"bytes,7,opt,name=gap,proto3" json:"gap,omitempty"`
 	// From cluster version 8.
-	Results       *Results `protobuf:"bytes,12,opt,name=results,proto3" json:"results,omitempty"`
+	Results *Results `protobuf:"bytes,12,opt,name=results,proto3" json:"results,omitempty"`
+	// From cluster version 12.
+	Unjudged      bool `protobuf:"varint,50,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1025,6 +1052,13 @@ func (x *Change) GetResults() *Results {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Change) GetUnjudged() bool {
+	if x != nil {
+		return x.Unjudged
+	}
+	return false
 }
 
 // Results say in which windows a recording rule has not failed. They need cluster version 8.
@@ -1634,6 +1668,116 @@ func (x *Transition) GetHides() *Span {
 	return nil
 }
 
+// A Look records what a second evaluation of some windows has found. It needs cluster version 12.
+type Look struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Expect   int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	Members  uint64                 `protobuf:"fixed64,4,opt,name=members,proto3" json:"members,omitempty"`
+	Rule     uint64                 `protobuf:"fixed64,5,opt,name=rule,proto3" json:"rule,omitempty"`
+	// Each has the window in which its spell ended.
+	Missed        []*Transition `protobuf:"bytes,6,rep,name=missed,proto3" json:"missed,omitempty"`
+	Put           []*Alert      `protobuf:"bytes,7,rep,name=put,proto3" json:"put,omitempty"`
+	Unjudged      *Span         `protobuf:"bytes,8,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	LookedAt      int64         `protobuf:"varint,9,opt,name=looked_at,json=lookedAt,proto3" json:"looked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Look) Reset() {
+	*x = Look{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Look) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Look) ProtoMessage() {}
+
+func (x *Look) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Look.ProtoReflect.Descriptor instead.
+func (*Look) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Look) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Look) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Look) GetExpect() int64 {
+	if x != nil {
+		return x.Expect
+	}
+	return 0
+}
+
+func (x *Look) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Look) GetRule() uint64 {
+	if x != nil {
+		return x.Rule
+	}
+	return 0
+}
+
+func (x *Look) GetMissed() []*Transition {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *Look) GetPut() []*Alert {
+	if x != nil {
+		return x.Put
+	}
+	return nil
+}
+
+func (x *Look) GetUnjudged() *Span {
+	if x != nil {
+		return x.Unjudged
+	}
+	return nil
+}
+
+func (x *Look) GetLookedAt() int64 {
+	if x != nil {
+		return x.LookedAt
+	}
+	return 0
+}
+
 // RecordAhead precedes the writing of points for windows that a group has yet to evaluate. It needs cluster version 3.
 type RecordAhead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1646,7 +1790,7 @@ type RecordAhead struct {
 
 func (x *RecordAhead) Reset() {
 	*x = RecordAhead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1802,7 @@ func (x *RecordAhead) String() string {
 func (*RecordAhead) ProtoMessage() {}
 
 func (x *RecordAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1815,7 @@ func (x *RecordAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
 func (*RecordAhead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordAhead) GetGroup() uint64 {
@@ -1706,7 +1850,7 @@ type Ahead struct {
 
 func (x *Ahead) Reset() {
 	*x = Ahead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1862,7 @@ func (x *Ahead) String() string {
 func (*Ahead) ProtoMessage() {}
 
 func (x *Ahead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1875,7 @@ func (x *Ahead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
 func (*Ahead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ahead) GetRevision() uint64 {
@@ -1770,7 +1914,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1926,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1939,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -1847,7 +1991,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2003,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2016,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -1920,7 +2064,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2076,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2089,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -2008,7 +2152,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2164,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2177,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Stamp) GetTenant() string {
@@ -2063,7 +2207,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2219,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2232,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Asker) GetTenant() string {
@@ -2130,7 +2274,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2286,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2299,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -2185,7 +2329,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2341,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2354,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -2260,7 +2404,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2416,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2429,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Discard) GetTenant() string {
@@ -2322,7 +2466,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2478,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2491,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Recover) GetGroup() uint64 {
@@ -2382,7 +2526,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2538,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[28]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2551,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{28}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Release) GetTenant() string {
@@ -2439,7 +2583,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2595,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[29]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2608,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{29}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Report) GetTenant() string {
@@ -2521,7 +2665,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2677,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[30]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2690,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{30}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Turn) GetTenant() string {
@@ -2596,7 +2740,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2752,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[31]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2765,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{31}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -2713,7 +2857,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2869,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[32]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2882,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{32}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Removals) GetListed() []*Removal {
@@ -2765,7 +2909,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2921,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[33]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2934,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{33}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Removal) GetGroup() uint64 {
@@ -2822,7 +2966,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2978,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[34]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2991,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{34}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -2907,13 +3051,15 @@ type Group struct {
 	DoubtedUntil int64 `protobuf:"varint,24,opt,name=doubted_until,json=doubtedUntil,proto3" json:"doubted_until,omitempty"`
 	// Release 0.4.0 wrote it. It is ignored.
 	ProvisionalFrom int64 `protobuf:"varint,30,opt,name=provisional_from,json=provisionalFrom,proto3" json:"provisional_from,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 12.
+	LookedAt      int64 `protobuf:"varint,50,opt,name=looked_at,json=lookedAt,proto3" json:"looked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3071,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[35]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3084,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{35}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Group) GetId() uint64 {
@@ -3053,26 +3199,37 @@ func (x *Group) GetProvisionalFrom() int64 {
 	return 0
 }
 
+func (x *Group) GetLookedAt() int64 {
+	if x != nil {
+		return x.LookedAt
+	}
+	return 0
+}
+
 type Rule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	Retired       bool                   `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
-	Error         []byte                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Alerts        []*Alert               `protobuf:"bytes,5,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	Early         []*Transition          `protobuf:"bytes,6,rep,name=early,proto3" json:"early,omitempty"`
-	Outputs       [][]byte               `protobuf:"bytes,7,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Gap           *Gap                   `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
-	Name          uint64                 `protobuf:"fixed64,9,opt,name=name,proto3" json:"name,omitempty"`
-	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
-	Results       *Results               `protobuf:"bytes,14,opt,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	Since   int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Retired bool                   `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	Error   []byte                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Alerts  []*Alert               `protobuf:"bytes,5,rep,name=alerts,proto3" json:"alerts,omitempty"`
+	Early   []*Transition          `protobuf:"bytes,6,rep,name=early,proto3" json:"early,omitempty"`
+	Outputs [][]byte               `protobuf:"bytes,7,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Gap     *Gap                   `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
+	Name    uint64                 `protobuf:"fixed64,9,opt,name=name,proto3" json:"name,omitempty"`
+	First   int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
+	Results *Results               `protobuf:"bytes,14,opt,name=results,proto3" json:"results,omitempty"`
+	// From cluster version 12.
+	Definition    uint64 `protobuf:"fixed64,50,opt,name=definition,proto3" json:"definition,omitempty"`
+	DefinedAt     int64  `protobuf:"varint,51,opt,name=defined_at,json=definedAt,proto3" json:"defined_at,omitempty"`
+	Unjudged      *Span  `protobuf:"bytes,52,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3241,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[36]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3254,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{36}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -3177,6 +3334,27 @@ func (x *Rule) GetResults() *Results {
 	return nil
 }
 
+func (x *Rule) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
+}
+
+func (x *Rule) GetDefinedAt() int64 {
+	if x != nil {
+		return x.DefinedAt
+	}
+	return 0
+}
+
+func (x *Rule) GetUnjudged() *Span {
+	if x != nil {
+		return x.Unjudged
+	}
+	return nil
+}
+
 type Page struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -3207,7 +3385,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3397,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[37]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3410,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{37}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Page) GetTenant() string {
@@ -3381,7 +3559,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3571,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[38]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3584,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{38}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -3443,7 +3621,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xe3\a\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x93\b\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -3463,12 +3641,13 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06report\x18\x1a \x01(\v2\x1a.tidemark.rulestate.ReportH\x00R\x06report\x12.\n" +
 	"\x04turn\x18\x1b \x01(\v2\x18.tidemark.rulestate.TurnH\x00R\x04turn\x127\n" +
 	"\aoutages\x18\x1c \x01(\v2\x1b.tidemark.rulestate.OutagesH\x00R\aoutages\x121\n" +
-	"\x05adopt\x18( \x01(\v2\x19.tidemark.rulestate.AdoptH\x00R\x05adoptB\x04\n" +
+	"\x05adopt\x18( \x01(\v2\x19.tidemark.rulestate.AdoptH\x00R\x05adopt\x12.\n" +
+	"\x04look\x182 \x01(\v2\x18.tidemark.rulestate.LookH\x00R\x04lookB\x04\n" +
 	"\x02op\"M\n" +
 	"\x05Adopt\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12\x16\n" +
 	"\x06states\x18\x02 \x03(\fR\x06states\x12\x12\n" +
-	"\x04adds\x18\x03 \x01(\bR\x04adds\"\x8f\x03\n" +
+	"\x04adds\x18\x03 \x01(\bR\x04adds\"\xb1\x03\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -3486,7 +3665,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"formerGaps\x12.\n" +
 	"\x05paces\x18\r \x03(\v2\x18.tidemark.rulestate.PaceR\x05paces\x12\x18\n" +
 	"\amembers\x18\x0e \x01(\x06R\amembers\x12\x1b\n" +
-	"\tpages_end\x18( \x01(\x03R\bpagesEnd\"N\n" +
+	"\tpages_end\x18( \x01(\x03R\bpagesEnd\x12 \n" +
+	"\vdefinitions\x182 \x03(\x06R\vdefinitions\"N\n" +
 	"\x04Pace\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x1a\n" +
@@ -3508,7 +3688,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aleaving\x18\x06 \x03(\x06R\aleaving\"0\n" +
 	"\x04Debt\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\fR\x05error\"\x8d\x02\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\xa9\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\fR\x05error\x12+\n" +
@@ -3517,7 +3697,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bappeared\x18\x05 \x03(\fR\bappeared\x12\x1a\n" +
 	"\bvanished\x18\x06 \x03(\fR\bvanished\x12)\n" +
 	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x125\n" +
-	"\aresults\x18\f \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"C\n" +
+	"\aresults\x18\f \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\x12\x1a\n" +
+	"\bunjudged\x182 \x01(\bR\bunjudged\"C\n" +
 	"\aResults\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
@@ -3565,7 +3746,17 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12.\n" +
-	"\x05hides\x18\x18 \x01(\v2\x18.tidemark.rulestate.SpanR\x05hides\"l\n" +
+	"\x05hides\x18\x18 \x01(\v2\x18.tidemark.rulestate.SpanR\x05hides\"\xb6\x02\n" +
+	"\x04Look\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x18\n" +
+	"\amembers\x18\x04 \x01(\x06R\amembers\x12\x12\n" +
+	"\x04rule\x18\x05 \x01(\x06R\x04rule\x126\n" +
+	"\x06missed\x18\x06 \x03(\v2\x1e.tidemark.rulestate.TransitionR\x06missed\x12+\n" +
+	"\x03put\x18\a \x03(\v2\x19.tidemark.rulestate.AlertR\x03put\x124\n" +
+	"\bunjudged\x18\b \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\x12\x1b\n" +
+	"\tlooked_at\x18\t \x01(\x03R\blookedAt\"l\n" +
 	"\vRecordAhead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06expect\x18\x02 \x01(\x03R\x06expect\x12/\n" +
@@ -3659,7 +3850,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xd5\x03\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xf2\x03\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -3676,7 +3867,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x02of\x18\x12 \x01(\x04R\x02of\x12\x14\n" +
 	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
 	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x12)\n" +
-	"\x10provisional_from\x18\x1e \x01(\x03R\x0fprovisionalFrom\"\xed\x02\n" +
+	"\x10provisional_from\x18\x1e \x01(\x03R\x0fprovisionalFrom\x12\x1b\n" +
+	"\tlooked_at\x182 \x01(\x03R\blookedAt\"\xe2\x03\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -3689,7 +3881,13 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
 	"\x05first\x18\n" +
 	" \x01(\x03R\x05first\x125\n" +
-	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xaa\x04\n" +
+	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\x12\x1e\n" +
+	"\n" +
+	"definition\x182 \x01(\x06R\n" +
+	"definition\x12\x1d\n" +
+	"\n" +
+	"defined_at\x183 \x01(\x03R\tdefinedAt\x124\n" +
+	"\bunjudged\x184 \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\"\xaa\x04\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3731,7 +3929,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -3750,87 +3948,93 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Span)(nil),         // 14: tidemark.rulestate.Span
 	(*Early)(nil),        // 15: tidemark.rulestate.Early
 	(*Transition)(nil),   // 16: tidemark.rulestate.Transition
-	(*RecordAhead)(nil),  // 17: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),        // 18: tidemark.rulestate.Ahead
-	(*Rewind)(nil),       // 19: tidemark.rulestate.Rewind
-	(*Remove)(nil),       // 20: tidemark.rulestate.Remove
-	(*Deliver)(nil),      // 21: tidemark.rulestate.Deliver
-	(*Stamp)(nil),        // 22: tidemark.rulestate.Stamp
-	(*Asker)(nil),        // 23: tidemark.rulestate.Asker
-	(*Announce)(nil),     // 24: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 25: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 26: tidemark.rulestate.Discard
-	(*Recover)(nil),      // 27: tidemark.rulestate.Recover
-	(*Release)(nil),      // 28: tidemark.rulestate.Release
-	(*Report)(nil),       // 29: tidemark.rulestate.Report
-	(*Turn)(nil),         // 30: tidemark.rulestate.Turn
-	(*Snapshot)(nil),     // 31: tidemark.rulestate.Snapshot
-	(*Removals)(nil),     // 32: tidemark.rulestate.Removals
-	(*Removal)(nil),      // 33: tidemark.rulestate.Removal
-	(*FormerGap)(nil),    // 34: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 35: tidemark.rulestate.Group
-	(*Rule)(nil),         // 36: tidemark.rulestate.Rule
-	(*Page)(nil),         // 37: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 38: tidemark.rulestate.Delivery
+	(*Look)(nil),         // 17: tidemark.rulestate.Look
+	(*RecordAhead)(nil),  // 18: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 19: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 20: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 21: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 22: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 23: tidemark.rulestate.Stamp
+	(*Asker)(nil),        // 24: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 25: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 26: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 27: tidemark.rulestate.Discard
+	(*Recover)(nil),      // 28: tidemark.rulestate.Recover
+	(*Release)(nil),      // 29: tidemark.rulestate.Release
+	(*Report)(nil),       // 30: tidemark.rulestate.Report
+	(*Turn)(nil),         // 31: tidemark.rulestate.Turn
+	(*Snapshot)(nil),     // 32: tidemark.rulestate.Snapshot
+	(*Removals)(nil),     // 33: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 34: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 35: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 36: tidemark.rulestate.Group
+	(*Rule)(nil),         // 37: tidemark.rulestate.Rule
+	(*Page)(nil),         // 38: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 39: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
 	3,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
 	5,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
 	15, // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	19, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	20, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	21, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	26, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	17, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
-	22, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	24, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	23, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	20, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	21, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	22, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	27, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	18, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	23, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	25, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	24, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
 	6,  // 12: tidemark.rulestate.Op.owe:type_name -> tidemark.rulestate.Owe
-	27, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
-	28, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
-	29, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
-	30, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
+	28, // 13: tidemark.rulestate.Op.recover:type_name -> tidemark.rulestate.Recover
+	29, // 14: tidemark.rulestate.Op.release:type_name -> tidemark.rulestate.Release
+	30, // 15: tidemark.rulestate.Op.report:type_name -> tidemark.rulestate.Report
+	31, // 16: tidemark.rulestate.Op.turn:type_name -> tidemark.rulestate.Turn
 	13, // 17: tidemark.rulestate.Op.outages:type_name -> tidemark.rulestate.Outages
 	2,  // 18: tidemark.rulestate.Op.adopt:type_name -> tidemark.rulestate.Adopt
-	4,  // 19: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
-	8,  // 20: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	7,  // 21: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
-	11, // 22: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	10, // 23: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	9,  // 24: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
-	10, // 25: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	12, // 26: tidemark.rulestate.Alert.hole:type_name -> tidemark.rulestate.Hole
-	14, // 27: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
-	16, // 28: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	11, // 29: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	14, // 30: tidemark.rulestate.Transition.hides:type_name -> tidemark.rulestate.Span
-	18, // 31: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	25, // 32: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	35, // 33: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	37, // 34: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	25, // 35: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	34, // 36: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	23, // 37: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	32, // 38: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	30, // 39: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	13, // 40: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
-	33, // 41: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	10, // 42: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	36, // 43: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	18, // 44: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	4,  // 45: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	11, // 46: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	16, // 47: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	10, // 48: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	9,  // 49: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	38, // 50: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	12, // 51: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	17, // 19: tidemark.rulestate.Op.look:type_name -> tidemark.rulestate.Look
+	4,  // 20: tidemark.rulestate.Define.paces:type_name -> tidemark.rulestate.Pace
+	8,  // 21: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	7,  // 22: tidemark.rulestate.Owe.debts:type_name -> tidemark.rulestate.Debt
+	11, // 23: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	10, // 24: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	9,  // 25: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	10, // 26: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	12, // 27: tidemark.rulestate.Alert.hole:type_name -> tidemark.rulestate.Hole
+	14, // 28: tidemark.rulestate.Outages.spans:type_name -> tidemark.rulestate.Span
+	16, // 29: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	11, // 30: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	14, // 31: tidemark.rulestate.Transition.hides:type_name -> tidemark.rulestate.Span
+	16, // 32: tidemark.rulestate.Look.missed:type_name -> tidemark.rulestate.Transition
+	11, // 33: tidemark.rulestate.Look.put:type_name -> tidemark.rulestate.Alert
+	14, // 34: tidemark.rulestate.Look.unjudged:type_name -> tidemark.rulestate.Span
+	19, // 35: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	26, // 36: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	36, // 37: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	38, // 38: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	26, // 39: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	35, // 40: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	24, // 41: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	33, // 42: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	31, // 43: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	13, // 44: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
+	34, // 45: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	10, // 46: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	37, // 47: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	19, // 48: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	4,  // 49: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	11, // 50: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	16, // 51: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	10, // 52: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	9,  // 53: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	14, // 54: tidemark.rulestate.Rule.unjudged:type_name -> tidemark.rulestate.Span
+	39, // 55: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	12, // 56: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -3857,6 +4061,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Turn)(nil),
 		(*Op_Outages)(nil),
 		(*Op_Adopt)(nil),
+		(*Op_Look)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3864,7 +4069,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
