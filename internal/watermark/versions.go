@@ -24,4 +24,5 @@ const (
 	versionLastHosts          = 11
 	versionUnorderedBacklogs  = 11
 	versionLookingAgain       = 12
+	versionExitedZones        = 12
 )
