@@ -205,12 +205,12 @@ func pointsUntil(points string, until int) (kept []string) {
 
 // A lateOutcome is what a history has paged and recorded for the time in which its values change, and a little after.
 type lateOutcome struct {
-	spells   map[string][]spell
+	spells map[string][]spell
 	// paged and reported are not cut off.
 	paged, reported map[string][]spell
-	records  []string
-	rules    map[string]string
-	short    tenant.ShortRecords
+	records         []string
+	rules           map[string]string
+	short           tenant.ShortRecords
 }
 
 func playLateHistory(t *testing.T, seed uint64, longest int, isLate bool) (outcome lateOutcome) {

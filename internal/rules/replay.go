@@ -21,6 +21,8 @@ const (
 	maxEarlyWindows = 10_000
 	// maxEarlyItems is the number of transitions or points after which a replay takes no further window.
 	maxEarlyItems = 100_000
+	// maxKeptWork bounds the alerts that a replay keeps firing without a breach, added up over its windows. No limit of a result covers those.
+	maxKeptWork = 500_000
 	// maxQueriesAround is the number of queries after which a replay stops looking for the windows that fail, until its next turn.
 	maxQueriesAround = 100
 	// settleAfter is the age, in milliseconds, at which windows are no longer replayed each time. Most troubles are over by then.
@@ -300,7 +302,11 @@ func (e *replay) alert(ctx context.Context, arrived *result, from, next *base) e
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
 	inevitable := e.newInevitability(arrived, from)
 	holes := holeJudge{Holes: e.Holes, store: e.store, rule: e.rule, at: e.Outlook.Tenant, early: committed.Early}
+	kept := 0
 	for i, vector := range arrived.windows {
+		if kept += max(len(alerts)-len(vector), 0); kept > maxKeptWork {
+			return tooLarge()
+		}
 		if e.window(i) == next.next {
 			next.alerts, next.breachedSince = maps.Clone(alerts), inevitable.since
 		}

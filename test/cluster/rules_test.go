@@ -22,7 +22,7 @@ func TestAValueInALabelLeavesRoomForSendersAndOtherAlerts(t *testing.T) {
 	t.Parallel()
 	base := start(t, 1).Nodes[0].URL
 	const maxSeries = 1000
-	call("PUT", base+"/admin/tenants/default", `{"lateness_seconds": 1, "max_series": 1000, "max_alert_state_bytes": 1000000}`)
+	call("PUT", base+"/admin/tenants/default", `{"lateness_seconds": 1, "confirm_seconds": 0, "max_series": 1000, "max_alert_state_bytes": 1000000}`)
 	(&feed{}).write(t, base)
 	put := func(group string) {
 		require.Equal(t, http.StatusAccepted, call("POST", base+"/prometheus/config/v1/rules/n", group).status)
