@@ -243,6 +243,16 @@ func (t Trouble) endedBefore(e Evidence) bool {
 	return e.Times[0]-2*longest > t.To
 }
 
+// WasDueAgainBy reports whether the point after a series' last would have come by a time, in good health.
+func (e Evidence) WasDueAgainBy(at int64) bool {
+	for g := range e.gaps(1, 0) {
+		if g.silent() {
+			return g.dueBy <= at
+		}
+	}
+	return true
+}
+
 // A gap is a span in which a series could have another point.
 type gap struct {
 	Span

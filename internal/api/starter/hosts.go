@@ -18,17 +18,20 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // These are the terms of the pack's alert HostDown, with which a test compares them.
 const (
 	hostLabel   = "instance"
 	silentAfter = 90 * time.Second
-	memory      = "1d"
+	// memory is less than the least retention in days, so that a host's mark outlasts its last sample.
+	memory = 23 * time.Hour
 	// retiredMetric has, for a host, the time up to which its samples no longer count as a sign that it should be running.
 	retiredMetric = model.UsagePrefix + "host_retired_timestamp_seconds"
-	retirements   = "last_over_time(" + retiredMetric + "[25h])"
+	retirements   = "last_over_time(" + retiredMetric + "[1410m])"
 	anyHost       = `!=""`
 )
 
@@ -53,7 +56,7 @@ const (
 // States returns them with the most urgent first.
 func States() []string { return []string{Dead, Awaited, Alive, Retired} }
 
-// A Host has sent its load within the last day.
+// A Host has sent its load within the last 23 hours.
 type Host struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
@@ -97,6 +100,8 @@ type census struct {
 	tenant *tenant.Tenant
 	now    time.Time
 	result Hosts
+	// dead has the hosts whose silence can no longer be late data, retired or not.
+	dead map[string]bool
 }
 
 func (c *census) note(coverage query.Coverage) {
@@ -126,12 +131,12 @@ func (c *census) byHost(ctx context.Context, expr string, o query.Options) (map[
 	return values, answer.Coverage, nil
 }
 
-// take reads a whole day only of the hosts that are silent, since that is a thousand times the samples.
+// take reads all that time only of the hosts that are silent, since that is a thousand times the samples.
 func (c *census) take(ctx context.Context) error {
 	// A watermark is true of the reads that begin after it was taken.
 	outlook := c.Outlooks(ctx, []*tenant.Tenant{c.tenant})[0]
 	selectors, _ := query.ParseSelectors([]string{"node_load1", "system.cpu.load_average.1m"}) // They are valid.
-	search := query.Search{Selectors: selectors, MinT: c.now.Add(-24 * time.Hour).UnixMilli(), MaxT: c.now.UnixMilli()}
+	search := query.Search{Selectors: selectors, MinT: c.now.Add(-memory).UnixMilli(), MaxT: c.now.UnixMilli()}
 	known, err := c.Engine.LabelValues(ctx, c.tenant.ID, hostLabel, search, query.Options{})
 	if err != nil {
 		return err
@@ -153,7 +158,7 @@ func (c *census) take(ctx context.Context) error {
 		if match != anyHost && 0 < outlook.Tenant && outlook.Tenant < outlook.Limit {
 			o.Outlook, complete = &outlook, outlook.Limit
 		}
-		earlier, coverage, err := c.byHost(ctx, lastSeen(match, memory), o)
+		earlier, coverage, err := c.byHost(ctx, lastSeen(match, fmt.Sprint(memory.Hours(), "h")), o)
 		if err != nil {
 			return err
 		}
@@ -163,24 +168,50 @@ func (c *census) take(ctx context.Context) error {
 			lagging[name] = max(outlook.Tenant, min(cmp.Or(lagging[name], complete), s.Watermark))
 		}
 	}
+	unconfirmed, err := c.withYoungGaps(ctx, silent, &outlook)
+	c.dead = map[string]bool{}
 	for name, last := range seen {
-		c.result.Hosts = append(c.result.Hosts, Host{name, c.stateOf(last, retired[name], cmp.Or(lagging[name], complete)), last})
+		mark := cmp.Or(lagging[name], complete)
+		c.dead[name] = c.stateOf(last, 0, mark, unconfirmed[name]) == Dead
+		c.result.Hosts = append(c.result.Hosts, Host{name, c.stateOf(last, retired[name], mark, unconfirmed[name]), last})
 	}
-	return nil
+	return err
 }
 
 // stateOf calls a host dead only once its silence can no longer be late data, as a rule would.
-func (c *census) stateOf(lastSeen, retiredUntil float64, watermark int64) string {
+func (c *census) stateOf(lastSeen, retiredUntil float64, watermark int64, isUnconfirmed bool) string {
 	last := time.UnixMilli(int64(lastSeen * 1000))
-	switch silence := c.now.Sub(last); {
+	switch {
 	case lastSeen <= retiredUntil:
 		return Retired
-	case silence <= silentAfter:
+	case c.now.Sub(last) <= silentAfter:
 		return Alive
-	case c.result.Complete && silence > c.tenant.Settings.Confirm() && last.Add(silentAfter).UnixMilli() < watermark:
+	case c.result.Complete && !isUnconfirmed && last.Add(silentAfter).UnixMilli() < watermark:
 		return Dead
 	}
 	return Awaited
+}
+
+// withYoungGaps returns those of some silent hosts for which a rule would still wait.
+func (c *census) withYoungGaps(ctx context.Context, silent []string, o *watermark.Outlook) (map[string]bool, error) {
+	confirmation := rules.NewConfirmation(o, c.tenant.Settings.Confirm(), c.tenant.Settings.Lateness())
+	if len(silent) == 0 || confirmation.Span == 0 || o.Limit == 0 {
+		return nil, nil
+	}
+	due := watermark.Span{From: confirmation.Through + 1, To: c.now.UnixMilli()}
+	_, coverage, err := c.byHost(ctx, lastSeen(matchOf(silent), "1s"), query.Options{Raw: true, Outlook: watermark.AskForOverdue(due, 0)})
+	parts := map[string][]watermark.Gap{}
+	for _, s := range coverage.Lagging {
+		parts[string(s.Labels)] = append(parts[string(s.Labels)], s.Gaps...)
+	}
+	young := map[string]bool{}
+	for series, gaps := range parts {
+		// A host with one sample has no rhythm, and counts as silent since that.
+		if slices.ContainsFunc(watermark.JoinParts(gaps), func(g watermark.Gap) bool { return g.Due <= due.To }) {
+			young[string(model.Labels(series).Get(hostLabel))] = true
+		}
+	}
+	return young, err
 }
 
 // count takes a census, or answers with the reason why it can't. A tenant that does not exist has no hosts.
@@ -258,12 +289,12 @@ func (cfg Config) serveRetire(w http.ResponseWriter, r *http.Request, id string)
 			rest.Fail(w, http.StatusServiceUnavailable, "some partitions do not answer, so nothing was retired; try again")
 			return
 		case !isKnown:
-			rest.Fail(w, http.StatusNotFound, "no host %q has been heard in the last day, so nothing was retired", name)
+			rest.Fail(w, http.StatusNotFound, "no host %q has been heard in the last 23 hours, so nothing was retired", name)
 			return
+		case !c.dead[name]: // It may still be running, even if it is silent or was retired before.
+			until = until.Add(shutdownTime)
 		case h.State == Retired:
 			continue
-		case h.State == Alive:
-			until = until.Add(shutdownTime)
 		}
 		marks = append(marks, model.Series{
 			Labels: model.FromStrings(model.MetricName, retiredMetric, hostLabel, name),

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/query"
@@ -23,7 +24,7 @@ func TestThePackIsValidAndItsAlertAgreesWithTheListOfHosts(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 	down := contents().Groups["hosts-down"]
-	require.Contains(t, down, fmt.Sprintf("time() - %s > %v\n", lastSeen(anyHost, memory), silentAfter.Seconds()))
+	require.Contains(t, down, fmt.Sprintf("time() - %s > %v\n", lastSeen(anyHost, fmt.Sprint(memory.Hours(), "h")), silentAfter.Seconds()))
 	require.Contains(t, down, "<= on (instance) "+retirements)
 
 	var board struct {
@@ -60,8 +61,17 @@ func TestAHostIsDeadOnlyOnceItsSilenceCannotBeLateData(t *testing.T) {
 		{9_800, 9_700, 9_985, true, Dead}, // It has been back since it was retired.
 	} {
 		taken := census{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, now: now, result: Hosts{Complete: c.complete}}
-		require.Equal(t, c.want, taken.stateOf(float64(c.lastSeen), float64(c.retiredUntil), 1000*c.watermark), "%+v", c)
+		require.Equal(t, c.want, taken.stateOf(float64(c.lastSeen), float64(c.retiredUntil), 1000*c.watermark, c.lastSeen == 9_900), "%+v", c)
 	}
+}
+
+// A retention of one day hides a host's mark before its last sample, which may be shutdownTime later.
+func TestAMarkOutlastsItsHostsSamplesWithinADaysRetention(t *testing.T) {
+	expr, err := query.Parse(retirements)
+	require.NoError(t, err)
+	marks := expr.(*parser.Call).Args[0].(*parser.MatrixSelector).Range
+	require.Less(t, memory+shutdownTime, marks)
+	require.Less(t, marks, 24*time.Hour)
 }
 
 func TestAScriptTakesNoAddressThatAShellWouldExpand(t *testing.T) {

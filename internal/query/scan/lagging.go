@@ -148,6 +148,9 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 	if !x.Outlook.AsksForLagging() && !mayDrop(c.set, c.index) {
 		return dst, nil
 	}
+	if isOver, err := x.isPastPart(ctx, c); isOver || err != nil {
+		return dst, err
+	}
 	d, halves, err := checkHalves(ctx, x.Outlook, c.set, c.index, &c.samples)
 	if x.FollowsTargets && x.Background && x.Outlook.AsksForLagging() {
 		x.lateHalves.note(halves)
@@ -179,6 +182,22 @@ func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) 
 		dst = codec.AppendList(dst, d.Dropped, appendSpan)
 	}
 	return dst, nil
+}
+
+// isPastPart reports whether a series has moved to another partition, and the watermark has passed the time of its first
+// point there. The part that it has left only looks silent, and the other shows whatever it lacks.
+func (x *execution) isPastPart(ctx context.Context, c *cursor) (bool, error) {
+	o, id, here := x.Outlook, c.set.ID(c.index), c.set.Partition(c.index)
+	if len(x.layout.Spans) < 2 || !o.AsksForLagging() || len(o.Outages) > 0 || x.layout.Route(id, math.MaxInt64) == here || x.layout.Route(id, o.Tenant) == here {
+		return false, nil
+	}
+	halves, from, to := c.set.Halves(c.index)
+	for half := from; half < to; half++ {
+		if e, err := readEvidence(ctx, o, halves, half, &c.samples); err != nil || !e.WasDueAgainBy(o.Tenant) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // mayDrop reports whether a series, or a half of a pair, may lack the points of an outage. It reads no point.

@@ -8,16 +8,16 @@ groups:
       # up == 0 cannot fire for a host that takes its agent with it, so this goes by the host's last sample.
       - alert: HostDown
         expr: |-
-          time() - max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[1d]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[1d])) > 90
+          time() - max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[23h]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[23h])) > 90
           unless on (instance) (
-            max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[1d]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[1d]))
-            <= on (instance) last_over_time(tidemark_tenant_host_retired_timestamp_seconds[25h])
+            max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[23h]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[23h]))
+            <= on (instance) last_over_time(tidemark_tenant_host_retired_timestamp_seconds[1410m])
           )
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }} has sent nothing for {{ $value | humanizeDuration }}"
-          description: The host, its agent or its link is down, or its clock is minutes slow. If it is gone for good, retire it on the Hosts page. It is forgotten after a day.
+          description: The host, its agent or its link is down, or its clock is minutes slow. If it is gone for good, retire it on the Hosts page. It is forgotten after 23 hours.
   - name: hosts-resources
     interval: 1m
     rules:
