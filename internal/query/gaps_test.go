@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,5 +77,43 @@ func BenchmarkGaps(b *testing.B) {
 				require.Len(b, askForGaps(b, c, "count(n)"), 1)
 			}
 		})
+	}
+}
+
+// reshardedCluster has 12 hosts whose series have moved at 540 s, and go on until 615 s. The host "stopped" has no point since.
+func reshardedCluster(t *testing.T) *querytest.Cluster {
+	c := querytest.New(t, querytest.Config{Nodes: 6, Partitions: 32})
+	c.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 1 })
+	c.Reshard("t", tenant.Span{From: afterEpoch(540), ShardSize: 32})
+	for host := range 12 {
+		c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", fmt.Sprint(host), "", 0, 615))
+	}
+	c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", "stopped", "", 0, 535))
+	return c
+}
+
+func TestASeriesHasNoGapForHavingMoved(t *testing.T) {
+	parts := map[string][]watermark.Gap{}
+	for _, s := range askForGaps(t, reshardedCluster(t), "count(n)") {
+		parts[string(s.Labels.Get("host"))] = append(parts[string(s.Labels.Get("host"))], s.Gaps...)
+	}
+	require.Contains(t, parts, "stopped")
+	for host, gaps := range parts {
+		require.Equal(t, host == "stopped", len(watermark.JoinParts(gaps)) > 0, host)
+	}
+}
+
+// Some sender has been silent since a time, and any series may be its own.
+func TestThePartThatASeriesHasLeftIsAwaitedOnlyUntilItsNextPointWasDue(t *testing.T) {
+	c := reshardedCluster(t)
+	expr, err := query.Prepare("n")
+	require.NoError(t, err)
+	for since, isAwaited := range map[float64]bool{541: true, 590: false} {
+		silence := watermark.Trouble{Span: watermark.Span{From: afterEpoch(since), To: afterEpoch(600)}, Via: model.AnySource, Strangers: true}
+		o, at := asRule, time.UnixMilli(afterEpoch(600))
+		o.Outlook = &watermark.Outlook{Tenant: silence.From - 1, Unseen: silence.From - 1, Limit: afterEpoch(600), Troubles: []watermark.Trouble{silence}}
+		a, err := c.Nodes[0].EvaluateRange(t.Context(), "t", expr, at, at, time.Millisecond, o)
+		require.NoError(t, err)
+		require.Equal(t, isAwaited, slices.ContainsFunc(a.Lagging, func(s query.LaggingSeries) bool { return s.Awaited }), since)
 	}
 }

@@ -133,3 +133,81 @@ func TestAnIrregularOrSlowSeriesThatIsCutOffStartsNoAlert(t *testing.T) {
 		})
 	}
 }
+
+// Host a dies at 100 s, and the others breach from 130 s on.
+func TestADeadHostDelaysOnlyThePagesThatItCouldUndo(t *testing.T) {
+	for expr, waits := range map[string]bool{
+		"load > 5": false, "max(load) > 5": false, "count(load > 5) > 1": false, "avg by (job) (load) > 7": false, "copy > 5": false,
+		"avg(load) > 4": true, "sum(max_over_time(load[10s])) > 15": true,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a",job="1"} 0-100=1 900-901=1
+				load{host="b",job="1"} 0-130=1 130-400=9
+				load{host="c",job="2"} 0-130=1 130-400=9`)
+			w.runTo(50)
+			w.load(`{name: g, interval: 5s, rules: [{record: copy, expr: load}, {alert: High, expr: '`+expr+`'}]}`, 0)
+			at := w.pagedAt("High", 300)
+			assert.NotZero(t, at, expr)
+			assert.Equal(t, waits, at > 153, "%s paged at %d s", expr, at)
+		})
+	}
+}
+
+func TestARuleWhoseGapsCannotBeCheckedWaitsUntilAnyWouldBeOld(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load 0-100=1 100-400=9` + "\n" + `crashes 0-100=0 100-400=1`)
+		w.fail("gap checks", true)
+		w.load(`{name: g, interval: 1s, rules: [{alert: High, expr: load > 5}, {alert: Final, expr: 'changes(crashes[1m]) > 0'}]}`, 0)
+		assert.InDelta(t, 117, w.pagedAt("Final", 300), 2)
+		assert.Contains(t, w.status(), "could not be checked")
+		assert.InDelta(t, 207, w.pagedAt("High", 300), 2)
+	})
+}
+
+// The host is cut off for 85 s, and all its points come.
+func TestTheGapOfANewOrSlowSeriesIsConfirmedToo(t *testing.T) {
+	for rule, times := range map[string][]int{
+		"expr: ready == 0, for: 1m":                              {195, 210, 225, 240, 255, 270, 285, 300, 315, 330, 345, 360, 375},
+		"expr: ready == 0, for: 30s":                             {180, 195, 210, 225, 240, 255, 270, 285, 300, 315, 330, 345, 360, 375},
+		"expr: 'count_over_time(ready[620s]) < 2'":               {-1290, -990, -690, -390, -90, 210, 510},
+		"expr: 'time() - ts_of_last_over_time(ready[1h]) > 340'": {-990, -690, -390, -90, 210, 510},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			for _, at := range times {
+				w.store(w.sent, model.FromStrings(model.MetricName, "ready"), w.epoch+1000*int64(at), float64(min(max(at-200, 0), 1)))
+			}
+			w.failUnseen(`ready`, 205, 290, 290)
+			w.runTo(170)
+			w.load(`{name: g, interval: 10s, rules: [{alert: A, `+rule+`}]}`, 0)
+			assert.Empty(t, w.runTo(380), rule)
+		})
+	}
+}
+
+// A silence ends at 190 s. The alert has ended by then, but that cannot be known yet.
+func TestAnAlertThatWasSilencedThroughoutDoesNotPageWhileItsEndIsAwaited(t *testing.T) {
+	for name, c := range map[string]struct {
+		sent, rule string
+		isHeld     bool
+	}{
+		"its host has died":       {"0-125=9 900-901=9", "expr: 'avg_over_time(load[30s]) > 5'", false},
+		"another site is cut off": {"0-140=9 140-900=1", "expr: load > 5, keep_firing_for: 10s", true},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.startPager(`route: {` + quickRoute + `}`)
+			p.silence("alertname=Warn", 0, 190)
+			w.send(`load{host="1"} ` + c.sent + "\n" + `other{late="yes"} 0-900=1`)
+			w.load(`{name: g, interval: 5s, rules: [{alert: Warn, `+c.rule+`}]}`, 0)
+			w.runTo(100)
+			w.fail("sender", c.isHeld)
+			w.runTo(260)
+			w.fail("sender", false)
+			w.runTo(500)
+			assert.Empty(t, p.told(), name)
+		})
+	}
+}
