@@ -73,7 +73,7 @@ func (r *read) coverRecoveries() {
 }
 
 func (r *read) coverLoss(l loss, partitions ...model.Partition) {
-	if l.newest() < r.cutoff() {
+	if l.newest() < r.cutoff() || (!l.isFinal && r.tenant.IsMended(l.At)) {
 		return
 	}
 	// A block that is given up takes no recent points, so it gives no reason to doubt a page.

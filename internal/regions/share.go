@@ -7,15 +7,19 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -41,6 +45,11 @@ type share struct {
 	// template is the sum of this cluster's, by which the tenants' settings were made.
 	template  uint64
 	commonSum uint64
+	// lastDeletion is the catalog's when Common was last taken, and revokedSum is as in a roundRequest.
+	lastDeletion, revokedSum uint64
+	jobs                     *jobs
+	// losses has this cluster's latest losses.Status.
+	losses atomic.Pointer[losses.Status]
 	// statesAt is when those of rules and pagers are due.
 	statesAt time.Duration
 }
@@ -54,12 +63,12 @@ type partitionClock struct {
 type round struct {
 	request roundRequest
 	answer  roundAnswer
-	// tenants are the current copies, and due those for which a deletion or the history was waiting before the request.
+	// tenants are the current copies, and due those that were so before the request. See followed.isDue.
 	tenants map[string]*tenant.Tenant
 	due     map[string]*followed
-	// whole has the partitions of which the current tenants have all that the answer describes.
-	whole  map[model.Partition]*tapped
-	joined []string
+	// whole has the partitions whose taps have been read to the end. hasMore says that another's did not fit.
+	whole   map[model.Partition]*tapped
+	hasMore bool
 
 	mu       sync.Mutex
 	problems []string
@@ -80,21 +89,19 @@ func (r *round) hasWhole(partitions []model.Partition) bool {
 func newShare(from *peer, number int) *share {
 	return &share{
 		peer: from, number: number, cursors: map[model.Partition]cursor{}, clocks: map[model.Partition]partitionClock{},
-		tenants: map[string]*followed{},
+		tenants: map[string]*followed{}, jobs: newJobs(),
 	}
 }
 
-func (s *share) run(ctx context.Context) {
-	// An old copy of the catalog could have a tenant for further than it is.
-	for s.cfg.Catalog.Sync(ctx) != nil && clock.Sleep(ctx, roundEvery) {
-	}
+func (s *share) copyRounds(ctx context.Context) {
+	defer s.jobs.wait()
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		began, r := s.cfg.Clock.Mono(), s.nextRound()
 		if pause = roundEvery; !r.request.All && len(r.request.Tenants) == 0 {
 			continue
 		}
 		r.note(crashguard.Catch(func() error { return s.play(ctx, r) }))
-		if err := s.publish(ctx, r); err == nil && len(r.problems) == 0 && s.isUrgent(r) {
+		if err := s.publish(ctx, r); err == nil && (r.hasMore || (len(r.problems) == 0 && s.isUrgent(r))) {
 			pause = roundEvery / 10
 		} else {
 			pause = max(roundEvery/10, began+roundEvery-s.cfg.Clock.Mono())
@@ -105,7 +112,7 @@ func (s *share) run(ctx context.Context) {
 // isUrgent reports whether the next round has work to do at once.
 func (s *share) isUrgent(r *round) bool {
 	for id, f := range s.tenants {
-		if t, ok := s.cfg.Catalog.Tenant(id); ok && f.isDue(t) {
+		if t, ok := s.cfg.Catalog.Tenant(id); ok && f.isDue(t, s.cfg.Clock.Mono()) && !s.jobs.has(id) {
 			return true
 		}
 	}
@@ -115,9 +122,9 @@ func (s *share) isUrgent(r *round) bool {
 func (s *share) nextRound() *round {
 	c := s.cfg.Catalog
 	r := &round{due: map[string]*followed{}, whole: map[model.Partition]*tapped{}}
-	r.request = roundRequest{Cluster: s.id, Known: map[string]known{}, Common: s.commonSum}
+	r.request = roundRequest{Cluster: s.id, Known: map[string]known{}, Revoked: s.revokedSum}
 	r.request.Share, r.request.Cursors, r.request.States = s.number, s.cursors, s.cfg.Clock.Mono() >= s.statesAt
-	r.request.Standby = uint64(c.Cluster().ID)
+	r.request.Standby, r.request.Bytes = uint64(c.Cluster().ID), s.cfg.roundBytes()
 	if link := c.Link(); link != nil {
 		r.request.All = link.All
 		r.request.Tenants = slices.DeleteFunc(slices.Clone(link.Tenants), func(id string) bool { return catalog.ShareOf(id) != s.number })
@@ -125,22 +132,35 @@ func (s *share) nextRound() *round {
 	if template := sumOf(c.Template()); template != s.template {
 		s.template, s.commonSum, s.tenants = template, 0, map[string]*followed{}
 	}
-	r.tenants = s.copies(&r.request.scope)
-	maps.DeleteFunc(s.tenants, func(id string, f *followed) bool { return !r.request.has(id) || !f.isOf(c.Tenant(id)) })
+	// A copy that is deleted takes all tokens of its name along, also those of the next tenant, which are in Common.
+	if last := c.LastDeletion(); last != s.lastDeletion {
+		s.lastDeletion, s.commonSum = last, 0
+	}
+	r.tenants, r.request.Common = s.copies(&r.request.scope), s.commonSum
+	s.forgetReplaced(r)
 	for id, t := range r.tenants {
-		r.request.Known[id] = known{Generation: t.Region.Generation}
+		r.request.Known[id] = known{Generation: t.Region.Generation, Born: t.Region.Born}
 	}
 	for id, f := range s.tenants {
 		t := r.tenants[id]
-		r.request.Known[id] = known{Sum: f.Sum, Generation: f.Record.Generation, Confirmed: f.confirmed(t, s.cfg.Clock.Mono())}
-		if t != nil && f.isDue(t) {
+		r.request.Known[id] = known{Sum: f.Sum, Generation: f.Record.Generation, Born: f.Born, Confirmed: f.confirmed(t, s.cfg.Clock.Mono())}
+		if t != nil && f.isDue(t, s.cfg.Clock.Mono()) {
 			r.due[id], r.request.Fresh, r.request.States = f, true, true
 		}
 		if f.lacksDashboards {
 			r.request.Dashboards, r.request.States = append(r.request.Dashboards, id), true
 		}
+		if !f.backlog.isOnTaps {
+			r.request.WithoutPoints = append(r.request.WithoutPoints, id)
+		}
 	}
+	slices.Sort(r.request.WithoutPoints)
 	return r
+}
+
+// forgetReplaced has the tenants asked for again that are no longer the ones whose documents are known.
+func (s *share) forgetReplaced(r *round) {
+	maps.DeleteFunc(s.tenants, func(id string, f *followed) bool { return !r.request.has(id) || !f.isOf(s.cfg.Catalog.Tenant(id)) })
 }
 
 // copies returns the tenants of a scope that are copies of the peer's.
@@ -156,9 +176,15 @@ func (p *peer) isCopy(t *tenant.Tenant) bool { return t.Region.Standby && t.Regi
 
 func (s *share) play(ctx context.Context, r *round) error {
 	messages, err := s.ask(ctx, RoundPath, answerPatience, &r.request, &r.answer)
-	if err != nil {
+	if client.StatusOf(err) == http.StatusUnauthorized {
+		return errors.New("this cluster's token is refused: it has expired, or been revoked or lost, or another cluster answers at that address; " +
+			"run `tidemark follow` again")
+	} else if err != nil {
 		return fmt.Errorf("the cluster that is followed does not answer: %s", explain(err))
 	}
+	// This waits for an answer, since a copy that is to be promoted instead must keep its times.
+	r.note(s.mendLosses(ctx))
+	s.forgetReplaced(r)
 	// The cursors stay, so that no point is passed over for lack of its tenant's document.
 	if s.mirror(ctx, r); r.answer.More {
 		return nil
@@ -168,24 +194,24 @@ func (s *share) play(ctx context.Context, r *round) error {
 	if err != nil {
 		return err
 	}
-	s.catchUp(ctx, r, answered)
+	s.moveCursors(r, answered)
+	s.noteBacklogs(r, answered)
+	s.startJobs(ctx, r)
 	if r.request.States {
 		s.statesAt = s.cfg.Clock.Mono() + statesEvery - roundEvery/2
 		r.note(s.copyStates(ctx, r))
 	}
-	s.repeatDeletions(ctx, r)
-	s.join(ctx, r)
 	return nil
 }
 
-// isOnTaps reports whether a tenant has all the points before the cursors.
-func (s *share) isOnTaps(t *tenant.Tenant) bool {
-	f := s.tenants[t.ID]
-	return f != nil && !f.hasMissed && t.Region.Current
-}
-
-// storePages returns what the replicas have answered. The points of a tenant that is not on the taps are in its later copy.
+// storePages returns what the replicas have answered. A tenant whose points cannot be stored leaves the taps, so that the others go on.
 func (s *share) storePages(ctx context.Context, r *round, messages [][]byte) (answered []*tapped, _ error) {
+	to := &target{peer: s.peer, tenants: map[string]*tenant.Tenant{}, isLive: true}
+	for id, t := range r.tenants {
+		if f := s.tenants[id]; f != nil && f.backlog.isOnTaps {
+			to.tenants[id] = t
+		}
+	}
 	answers := make([]tapAnswer, len(messages))
 	var all errgroup.Group
 	for i, message := range messages {
@@ -194,15 +220,15 @@ func (s *share) storePages(ctx context.Context, r *round, messages [][]byte) (an
 			if err != nil || len(pages) == 0 {
 				return err
 			}
-			return s.storePage(ctx, pages[0], func(id string) *tenant.Tenant {
-				if t := r.tenants[id]; t != nil && s.isOnTaps(t) {
-					return t
-				}
-				return nil
-			})
+			return to.store(ctx, pages[0])
 		})
 	}
 	err := all.Wait()
+	for id, failure := range to.failed {
+		b := s.tenants[id].backlog
+		b.isOnTaps = false
+		b.taps.fail(failure, s.cfg.Clock.Mono())
+	}
 	for _, a := range answers {
 		for i := range a.Tapped {
 			answered = append(answered, &a.Tapped[i])
@@ -211,22 +237,7 @@ func (s *share) storePages(ctx context.Context, r *round, messages [][]byte) (an
 	return answered, err
 }
 
-// catchUp reads from the shards what the taps that were opened cannot give, and moves the cursors.
-func (s *share) catchUp(ctx context.Context, r *round, answered []*tapped) {
-	opened, wants := map[model.Partition]bool{}, map[model.Partition][]wanted{}
-	for _, a := range answered {
-		opened[a.Partition] = a.Opened && a.Error == ""
-	}
-	for id, t := range r.tenants {
-		if f := s.tenants[id]; s.isOnTaps(t) {
-			for _, p := range f.Partitions {
-				if opened[p] {
-					wants[p] = append(wants[p], wanted{Tenant: id, Generation: t.Region.Generation, Since: s.cfg.Catalog.Copied(id).AsOf})
-				}
-			}
-		}
-	}
-	failed := s.copyAll(ctx, wants, r.tenants)
+func (s *share) moveCursors(r *round, answered []*tapped) {
 	now := s.cfg.Clock.Mono()
 	for _, a := range answered {
 		p, other := a.Partition, cursor{Turn: s.cursors[a.Partition].Turn + 1}
@@ -237,65 +248,39 @@ func (s *share) catchUp(ctx context.Context, r *round, answered []*tapped) {
 		case a.Error != "":
 			r.note(fmt.Errorf("partition %d of the cluster that is followed: %s", p, a.Error))
 			s.cursors[p] = other
-		case failed[p] != nil:
-			r.note(failed[p])
-			s.cursors[p] = other
 		case now-s.clocks[p].movedAt > stuckAfter:
 			s.cursors[p] = other
 		case a.More:
-			s.cursors[p] = a.Cursor
+			s.cursors[p], r.hasMore = a.Cursor, true
 		default:
 			s.cursors[p], r.whole[p] = a.Cursor, a
 		}
 	}
 }
 
-// join copies the history of the tenants that are not on the taps, or what they have missed. The taps have all that is written after it.
-func (s *share) join(ctx context.Context, r *round) {
-	wants := map[model.Partition][]wanted{}
-	var joining []string
-	for id, f := range r.due {
-		t, ok := s.cfg.Catalog.Tenant(id)
-		if !ok || r.tenants[id] == nil || s.isOnTaps(t) || t.Region.Repeated != f.Deleted.End || s.tenants[id] == nil || !r.hasWhole(s.tenants[id].Partitions) {
-			continue
-		}
-		joining = append(joining, id)
-		for _, p := range s.tenants[id].Partitions {
-			wants[p] = append(wants[p], wanted{Tenant: id, Generation: t.Region.Generation, Since: s.cfg.Catalog.Copied(id).AsOf})
-		}
-	}
-	failed := s.copyAll(ctx, wants, r.tenants)
-	for _, err := range failed {
-		r.note(err)
-	}
-	r.joined = slices.DeleteFunc(joining, func(id string) bool {
-		return slices.ContainsFunc(s.tenants[id].Partitions, func(p model.Partition) bool { return failed[p] != nil })
-	})
-	for _, id := range r.joined {
-		s.tenants[id].hasMissed = false
-	}
-}
-
 // publish puts the round's progress into the catalog.
 func (s *share) publish(ctx context.Context, r *round) error {
-	c, joined := s.cfg.Catalog, map[string]bool{}
-	advance := catalog.Advance{Share: s.number, Joined: r.joined, LostAt: map[string]int64{}}
-	for _, id := range r.joined {
-		joined[id] = true
-	}
-	all := map[string]tenant.Copied{}
+	c, all := s.cfg.Catalog, map[string]tenant.Copied{}
+	advance := catalog.Advance{Share: s.number, LostAt: map[string]int64{}}
+	s.collectJobs()
 	for id, t := range s.copies(&r.request.scope) {
-		if !t.Region.Current && !joined[id] {
+		if t.Region.Current {
+			all[id] = c.Copied(id)
+		}
+		f := s.tenants[id]
+		if f == nil {
 			continue
 		}
-		all[id] = c.Copied(id)
-		f := s.tenants[id]
-		if f == nil || f.hasMissed || t.Region.Repeated != f.Deleted.End || f.awaitsDeletion(s.cfg.Clock.Mono()) || !r.hasWhole(f.Partitions) {
+		r.note(cmp.Or(f.backlog.problem(), problemOfKept(t)))
+		if !s.hasAll(r, t, f) {
 			continue
 		}
 		copied, lostAt := r.reached(id, f.Partitions)
-		if all[id] = copied; lostAt > t.Region.LostAt {
+		if all[id] = copied; lostAt > max(t.Region.LostAt, f.Mended) {
 			advance.LostAt[id] = lostAt
+		}
+		if !t.Region.Current {
+			advance.Joined = append(advance.Joined, id)
 		}
 	}
 	advance.Progress = progressOf(all)
@@ -310,6 +295,20 @@ func (s *share) publish(ctx context.Context, r *round) error {
 		s.cfg.Logger.Warn("the standby cannot copy everything, and goes on trying", "share", s.number, "problem", advance.Problem)
 	}
 	return s.change(ctx, catalog.RegionChange{Advance: &advance})
+}
+
+// hasAll reports whether a tenant has all the points and deletions that a round's answer describes.
+func (s *share) hasAll(r *round, t *tenant.Tenant, f *followed) bool {
+	hasPoints := f.backlog.isOnTaps && len(f.backlog.owed) == 0 && !s.jobs.has(t.ID) && r.hasWhole(f.Partitions)
+	return hasPoints && t.Region.Repeated == f.Deleted.End && !f.awaitsDeletion(s.cfg.Clock.Mono())
+}
+
+func problemOfKept(t *tenant.Tenant) error {
+	if items := t.Region.Kept.Items; len(items) > 0 {
+		return fmt.Errorf("the other cluster has been recovered, and tenant %s lacks there what this one still has, such as %s; "+
+			"put that back or promote the tenant before you accept the loss and confirm the retentions there", t.ID, items[0])
+	}
+	return nil
 }
 
 // reached returns how far some whole partitions had come with a tenant, and their latest recovery.

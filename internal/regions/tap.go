@@ -162,7 +162,7 @@ func (t *tap) read(from uint64, p model.Partition, sh labeller, of *scope, to *p
 				return from, end, true
 			}
 			before := r.Len()
-			if tenant, series := string(r.Bytes()), r.Bytes(); of.has(tenant) {
+			if tenant, series := string(r.Bytes()), r.Bytes(); of.takesPoints(tenant) {
 				ok = t.label(tenant, series, p, sh, &labels, to)
 			}
 			from += uint64(before - r.Len())

@@ -73,6 +73,16 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	return &Set{store: s, f: f}, nil
 }
 
+// SelectStored is Select for copying series a part at a time. It has only those that are wanted, and each half of a pair by itself.
+func (s *Store) SelectStored(ctx context.Context, sel Selection, wants func(model.SeriesID) bool) (*Set, error) {
+	sel.wantsEvicted, sel.wantsInMemory = wants, wants
+	f, err := s.findSeries(ctx, sel)
+	if err != nil {
+		return nil, err
+	}
+	return &Set{store: s, f: f}, nil
+}
+
 // findSeries returns a finder with the stored series of a selection. It must be released.
 func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) {
 	var ofReplica []*labels.Matcher
