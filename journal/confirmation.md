@@ -1,6 +1,6 @@
 # A gap is confirmed before it changes an alert
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but which rules ask for gaps, and what those hold, is [replaced](late-samples.md).
 
 The watermark waits only for a failure that it has seen. A sender that fails unseen leaves the same record as a dead one until it tries again, and each attempt to guess which it is has had bugs.
 Confirmation needs no guess.

@@ -1,6 +1,6 @@
 # What may a recording rule write while a gap that it read is unconfirmed?
 
-Date: 2027-01-10. Status: current.
+Date: 2027-01-10. Status: current, but recorders now wait for a young gap, and the audit runs only [where a late write has reached](late-samples.md).
 
 **Problem.** [Confirmation](confirmation.md) keeps an alert from changing for a young gap. But a recorder goes on meanwhile, and the first value for a time stays. So its records are *short* once the gap is filled.
 An alert knew that only if it had met the gap itself, and kept it in memory. That broke three times: for a new leader ([U901](bugs/u901-a-new-leader-paged-for-the-records-of-a-gap.md)), for a slow reader of a range ([U902](bugs/u902-a-range-of-records-pages-for-a-filled-gap.md)) and for an offset ([U513](bugs/u513-records-of-a-filled-gap-page-later.md)). That design is at 9ed40367.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A short gap makes an error ratio, a quantile or an average page, without confirmation. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -42,3 +32,11 @@ Sure. `internal/rules/lack.go` asks for gaps only where it knows which way they 
 These paged too, in one run each: `ok / total < 0.95`, `quantile(0.1, rate(...)) > 0.8`, `stddev(rate(...)) < 0.1`, `sum(rate(...)) ^ 2 < 6`, and `rate(x[1m]) < 1.2 * scalar(avg(rate(x[1m])))`, for the healthy hosts.
 
 Reverse the default: a young gap in any series that reaches the alert makes its change wait, unless the expression proves that it cannot be the cause.
+
+## The fix
+
+As for E500: [no record and no alert stands on a young gap](../late-samples.md).
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions.

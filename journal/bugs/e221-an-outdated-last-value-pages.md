@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A late host's last value pages, if the alert also reads one series that is on time. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -39,3 +29,11 @@ The only cover is `confirmer.allSilent` (`confirm.go`), which gives up as soon a
 These paged too, once each: `rate(sum(c)[1m:15s]) < 2.5`, `sum(c) - sum(c offset 1m) < 140`, `count(load > 5) >= 2`.
 
 Treat an open young gap of an instant selector as able to move its value either way. Let the alert go on only if the series without gaps give it by themselves, as `inevitable.go` does in a hold.
+
+## The fix
+
+Every selector of a rule is asked, and one series with a young gap is enough: [no record and no alert stands on a young gap](../late-samples.md). `allSilent` is gone.
+
+## The test
+
+`TestTheLastValueBeforeAGapStartsNoAlert`, and `TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-An alert that was silenced throughout pages, if its end is waiting for confirmation. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Sure from reading. Before it pages after a mute, the pager asks `Scheduler.fires
 By reading: time intervals and inhibitions ask the same question. The other reasons for `lingering` (`keep_firing_for`, an edit, a doubtful window) are not in the status either.
 
 Have the status carry each alert's first window that is not certain, whatever the reason, and let `Undecided` return no later one.
+
+## The fix
+
+The status of an early pass has each alert's first window that is not certain, whatever the reason, and `Undecided` returns no later one.
+
+## The test
+
+`TestAnAlertThatWasSilencedThroughoutDoesNotPageWhileItsEndIsAwaited`.

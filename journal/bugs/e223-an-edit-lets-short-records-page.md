@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-Any edit of a group lets what it recorded during a gap page. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Sure. `PlainSince` (`internal/ruler/holes.go`) is the group's `changedAt`, whate
 `{__name__=~"job:c:.*"} < 2.6` paged for the same gap without any edit, and without waiting (one run). The manual excepts no such selector.
 
 Date each recording rule by the last change of its own expression, labels and interval, and carry that over a move. Where it has changed, evaluate the superseded revision, which the catalog keeps for late readers.
+
+## The fix
+
+[Recorders wait](../late-samples.md) for a young gap, so there is no short record for an edit to hide. What is left after a gap of over `confirm_seconds` is E518.
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions, and edits its groups.

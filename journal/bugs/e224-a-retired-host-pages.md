@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A host that is retired, and stopped within ten minutes, pages all the same. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -37,3 +27,11 @@ Sure. `serveRetire` (`internal/api/starter/hosts.go`) grants the ten minutes onl
 By reading: a host is also `Awaited` while its whole site is cut off or a partition does not answer. So a shutdown hook that calls `POST /api/v1/hosts/retire` then has no effect.
 
 Grant the ten minutes, from now, to every host that is not known to be dead.
+
+## The fix
+
+Every host that is not known to be dead gets ten minutes from now, also if it was retired before.
+
+## The test
+
+`TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-After a resharding, a healthy site's pages wait for as long as another site is silent. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -37,3 +27,11 @@ Once the resharding has settled, intakes sign it off by a write without points, 
 If the cut begins before the resharding has settled, the first pages come after 106 s, not 16 (6 runs). E226 is the same split in confirmation.
 
 Have a partition's part end at the tenant's fence: it can lack nothing from then on.
+
+## The fix
+
+A node passes over the part that a series has left, once the watermark has passed the time at which its next sample was due. Ending it at the fence itself would have hidden a series that was cut off before its first sample in the new partition.
+
+## The test
+
+`TestThePartThatASeriesHasLeftIsAwaitedOnlyUntilItsNextPointWasDue`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-The gap of a new pod, or of any series just after a resharding, is not confirmed. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -38,3 +28,11 @@ Sure. `confirmer.allSilent` (`internal/rules/confirm.go`) counts a gap only if i
 E229 is the same count of samples for slow series. E225 is the same split of one series, in early passes.
 
 Join a series' parts before judging its timestamps. Where a series has too few samples, wait by the rhythm of its target's other series, or for the whole confirmation.
+
+## The fix
+
+Two samples are enough to show a step, and a series with one is awaited too. The node that has the part after a resharding lists its first sample, and the ruler joins the parts.
+
+## The test
+
+`TestTheGapOfANewOrSlowSeriesIsConfirmedToo`, `TestThePartsOfAReshardedSeriesHaveTheGapsOfTheWhole` and `TestASeriesHasNoGapForHavingMoved`.

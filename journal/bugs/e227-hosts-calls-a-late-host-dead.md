@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Wrong answers
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-`tidemark hosts` calls a host dead while its gap is not yet confirmed. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ Sure. `census.stateOf` (`internal/api/starter/hosts.go`) counts `confirm_seconds
 By reading: a rule's gap does not age while Tidemark is out of its sender's reach (`NewConfirmation`), and the list's does.
 
 Have the list ask for gaps as a rule does, with `AskForOverdue` and the tenant's `Confirmation`, in place of a second calculation.
+
+## The fix
+
+The list asks the nodes for the gaps of the silent hosts, by the `Confirmation` that rules use.
+
+## The test
+
+`TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop`.

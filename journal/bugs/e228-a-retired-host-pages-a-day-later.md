@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-With `retention_days=1`, each retired host pages a day later. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -37,3 +27,11 @@ The rule reads the mark over 25 h, so that it outlasts the host's 1 d. But the r
 By reading: a `retention_rules` entry of one day that matches the mark does the same.
 
 Let the mark outlast the samples that it covers. For example, make the hosts' range 23 h, or keep marks outside the retention.
+
+## The fix
+
+The pack remembers a host for 23 hours, and a mark for half an hour more. So a retention of one day hides neither. A pack that is installed already must be installed again.
+
+## The test
+
+`TestAMarkOutlastsItsHostsSamplesWithinADaysRetention`.

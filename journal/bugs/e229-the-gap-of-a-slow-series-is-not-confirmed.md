@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-The gap of a series that is scraped every few minutes is not confirmed. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -40,3 +30,11 @@ So `missedPoints` (`internal/watermark/overdue.go`) sees one sample, and calls t
 E226 has the same count of samples for new series.
 
 Read back a number of samples, and not a fixed time: enough for the series' interval, within the selector's range and the lookback.
+
+## The fix
+
+A node reads further back, up to the selector's range, until it has four samples of a series.
+
+## The test
+
+`TestTheGapOfANewOrSlowSeriesIsConfirmedToo`.

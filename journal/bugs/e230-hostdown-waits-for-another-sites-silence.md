@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-`HostDown` does not page for a dead host while any other site is silent. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -38,3 +28,11 @@ For `outputWatermarks.of` (`internal/rules/influence.go`) that is "an absence th
 By reading: any `unless on (instance) maintenance` waits likewise, though `instance` is known to be another sender's. `HostDown` is not resolved by a retirement during the hold either.
 
 Let a host's series in any selector of the rule vouch for that host in the others. And never await senders for series that only Tidemark writes.
+
+## The fix
+
+A series that vouches for a host does so in every selector that is matched by that host. No sender is awaited for a metric that only Tidemark writes.
+
+## The test
+
+`TestASilentSourceWithholdsNoAbsenceThatItCouldNotFill`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-An alert on recorded series never fires once their raw inputs have expired. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -43,3 +33,11 @@ Sure. Before the alert starts, `audit` (`internal/rules/short_records.go`) evalu
 By reading: a firing alert's resolution can be undone in the same way.
 
 A record can be short only if samples have been added since. So never audit a window whose inputs a deletion or a retention rule has reached.
+
+## The fix
+
+Records are audited only in the windows that a late write has reached, and only while no sample of those can have expired or been deleted. [The audit stayed](../late-samples.md#the-audit-stayed) for that case.
+
+## The test
+
+`TestAnAlertOnRecordsPagesWithoutTheirInputsAndEvaluatesNoRecorderAgain`.

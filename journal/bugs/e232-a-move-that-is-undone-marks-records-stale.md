@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A recording rule that is moved, and moved back within an interval, has its series marked stale. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -37,3 +27,11 @@ So `estate.endOf` (`internal/rules/handover.go`) marks the series at the group's
 ## The same mistake elsewhere
 
 Not seen. Find heirs in the revision that is in force at each group's next window, for the group itself too.
+
+## The fix
+
+The later revisions of the group itself count as heirs too.
+
+## The test
+
+`TestARecorderWhoseMoveIsTakenBackLeavesNoStaleMarker`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-One alert on a recorded metric takes its node far past `--memory`, and never pages. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ Sure: 98% of a heap profile was under `confirmer.valuesIn` in `internal/rules/sh
 ## The same mistake elsewhere
 
 `byWindow`'s copy of a result is in no budget either. Narrow the audit by `confirmer.narrow`, compare series by series, and charge whatever the ruler derives from a result to the rule's lease. See also E251.
+
+## The fix
+
+Without a late write there is no audit. With one, it covers only the windows that the write has reached, and holds about 20,000 records at a time.
+
+## The test
+
+`TestAnAlertOnRecordsPagesWithoutTheirInputsAndEvaluatesNoRecorderAgain` fails if there is an audit.

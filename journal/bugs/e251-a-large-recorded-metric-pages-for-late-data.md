@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-An alert on a large recorded metric pages for samples that were only late. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ Fairly sure, by the two controls and the code. `confirmer.audit` in `internal/ru
 ## The same mistake elsewhere
 
 E252, `holeJudge.ask`, and the other callers of `isFault` in `internal/rules`. A check that could not run must never count as passed. Narrow it to the changing alerts, cut it into slices, and otherwise wait and tell the tenant.
+
+## The fix
+
+[Recorders wait](../late-samples.md) for a young gap, so the alert needs no check of its records. What is left after a gap of over `confirm_seconds` is E518.
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions.

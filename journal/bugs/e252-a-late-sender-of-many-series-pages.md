@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A late sender pages at once if it has many series. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -34,3 +24,11 @@ Fairly sure, by the two controls and the code. `confirmer.findGaps` in `internal
 ## The same mistake elsewhere
 
 E251, and `holeJudge.ask` in `holes.go`. Have the nodes reduce gaps to one for each group of the alert's labels. If a check still cannot run, treat the gap as young until `confirm_seconds` have passed, which needs no query.
+
+## The fix
+
+A check that is over a limit counts as a gap at the end of the window, so the rule waits until any gap would be old.
+
+## The test
+
+`TestARuleWhoseGapsCannotBeCheckedWaitsUntilAnyWouldBeOld`.

@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-A silenced alert with `keep_firing_for` pages when another site is cut off. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,3 +26,11 @@ After the silence the pager asks how long the alert is known to fire. `EarlyStat
 E222 has this cause with another trigger, and names this one from reading. A fix for confirmation alone would leave it. By reading, an alert on recorded series after an edit lingers in the same way.
 
 Put `lingering` into the status, and let `Undecided` return no later window than that.
+
+## The fix
+
+As for E222.
+
+## The test
+
+`TestAnAlertThatWasSilencedThroughoutDoesNotPageWhileItsEndIsAwaited`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A host that is a minute late makes an error ratio, an average and a quantile page. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Sure. `internal/rules/lack.go` lists the ways in which a gap can change an alert
 ## The same mistake elsewhere
 
 E221, E226, E229, E251 and E252.
+
+## The fix
+
+Confirmation no longer asks which way a gap moves a result: [no record and no alert stands on a young gap](../late-samples.md).
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions, and `TestTheLastValueBeforeAGapStartsNoAlert`.

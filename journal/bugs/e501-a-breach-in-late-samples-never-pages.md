@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Lost pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-A breach in samples that come a minute late never pages. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Sure. A rule asks for gaps only in a window in which an alert would change, and 
 ## The same mistake elsewhere
 
 Every wrong guess of the watermark ends so, U701's among them.
+
+## The fix
+
+Each partition remembers the writes that its watermark had passed, and a lane [looks again](../late-samples.md#look-again) at the windows that they reach. That needs cluster version 12.
+
+## The test
+
+`TestABreachAmongLatePointsPagesOnce`, both oracles in `late_oracle_test.go`, and on real nodes `TestABreachAmongLatePointsPagesAndTheirRecordsAreMarked`.

@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: Wrong answers
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-What is recorded while a host is late stays wrong for good, and is called complete. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Sure, and by design: `journal/short-records.md`. A recorder never waits for a ga
 ## The same mistake elsewhere
 
 The audit that keeps such records from paging has E223, E231, E250, E251 and E518.
+
+## The fix
+
+Recorders wait for a young gap. After a longer one, [a look](../late-samples.md#look-again) compares the records with what their rule gives now, and the catalog marks those that differ, with the records that are made from them.
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions, `TestRecordsOfALongGapAreMarkedAndPageNoLaterReader`, and on real nodes `TestABreachAmongLatePointsPagesAndTheirRecordsAreMarked`.

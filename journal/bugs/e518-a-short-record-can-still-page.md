@@ -6,11 +6,11 @@ Harm: False pages
 
 Cause: Late samples in rules
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-A short record (E502) pages if the alert reads it over more than an hour, or with `@`. So it does if the recorder is slower than five minutes, reads itself or was just edited, or if the check is over a query limit. No test shows it yet.
+After a gap of over `confirm_seconds` that nothing saw, a short record pages if the alert reads it over more than an hour, or with `@`. So it does if the recorder is slower than five minutes, reads itself or was just edited, or if the check is over a query limit. No test shows it yet.
 
 ## How it showed
 
@@ -19,3 +19,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** A rare combination
 - **Promise:** R25
 - **Source:** `journal/short-records.md`, "What it does not cover"
+
+## What is left
+
+[Recorders now wait](../late-samples.md), so a shorter gap leaves no short record. After a longer one the audit still has these limits.

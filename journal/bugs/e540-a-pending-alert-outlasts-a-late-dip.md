@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Late samples in rules
-
-**This bug is open.**
-
-## Known issue
-
-An alert stays pending across a gap, and fires though the late samples broke its `for`. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Sure. Confirmation asks for gaps only in a window in which an alert changes. Whi
 ## The same mistake elsewhere
 
 A firing alert that should have ended in the gap goes on.
+
+## The fix
+
+A rule asks for gaps in each window in which it has an alert, and not only when one changes: [no record and no alert stands on a young gap](../late-samples.md).
+
+## The test
+
+`TestSendersThatAreLateWithinTheirConfirmationChangeNoPageAndNoRecord`, which generates its expressions.

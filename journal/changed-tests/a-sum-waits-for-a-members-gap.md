@@ -1,0 +1,15 @@
+# The tests that let a gap pass
+
+[No alert stands on a young gap](../late-samples.md) any more. These tests asserted that some do.
+
+| Test | It asserted | Now |
+|---|---|---|
+| `TestFleets`, for the alert `HotService`, which is `sum by (service) (max_over_time(load[10s])) > 0` | A page within 20 s, though another host of the service has just died. That host's samples could be late and negative, so the sum is not final | The page may take until that gap is confirmed, by the times that the hosts really measured, as those about missing data may. A spell that follows such a page may wait until that has been shown for its length. No other alert's limit, and no seed or workload, has changed. Without the allowance, 99% took 96 s |
+| `TestAnAlertWhoseSeriesAreAllSilentWaitsToo` | That an average pages on a late host's last value | `TestTheLastValueBeforeAGapStartsNoAlert`: it does not, and does if the samples never come |
+| `TestARuleWhoseAlertsStayAsTheyAreAsksForNoGaps` | That recorders and standing alerts ask for no gaps | `TestOnlyRulesWithAResultAskForGapsAndAllInOneQuery` has exact counts for both kinds |
+| The scenario `batches` | 20 and 12 queries in a hold, and 1 and 6 after it | 23 and 18, and 3 and 9 |
+| `TestAValueInALabelLeavesRoomForSendersAndOtherAlerts` | Nothing about gaps, but its series have one sample, and it needs windows at once | It has `confirm_seconds=0` |
+
+The ruler's fake engine no longer takes 20 s to count the series of a rule whose own expression crashes its sandbox.
+
+A second reader has yet to check these.
