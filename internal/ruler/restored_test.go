@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -103,5 +104,24 @@ func TestOnlyARangeThatARestoreLeavesShortIsHeld(t *testing.T) {
 		heard := w.runTo(150)
 		assert.Contains(t, heard, "Rare{} fires")
 		assert.NotContains(t, heard+w.runTo(800), "Sparse{} fires")
+	})
+}
+
+// With all points, the probe is up for 87% of any four minutes, and the counter grows by 120 in any two.
+func TestAnAverageOrAnOffsetThatReadsTheGapOfARestoreDoesNotPage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newRestoredWorld(t, `{alert: Flaky, expr: 'avg_over_time(probe[4m]) < 0.8'}`, `{alert: Surge, expr: 'jobs - jobs offset 2m > 150'}`,
+			`{alert: Down, expr: 'min_over_time(probe[4m]) < 1'}`)
+		w.send("probe -70--60=1 10-20=1 20-50=0 50-900=1")
+		for at := -300; at < 900; at++ {
+			if at < -60 || at >= 10 {
+				w.store(w.sent, model.FromStrings(model.MetricName, "jobs"), w.epoch+1000*int64(at), float64(at))
+			}
+		}
+		w.runTo(10)
+		w.note(func(a *tenant.Awaiting, now int64) { a.Back = now })
+		heard := w.runTo(800)
+		assert.Contains(t, heard, "a: Down{} fires")
+		assert.NotRegexp(t, "a: (Flaky|Surge){} fires", heard)
 	})
 }

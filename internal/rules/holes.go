@@ -102,6 +102,8 @@ type holeJudge struct {
 	// shortfalls has the alerts that are in breach in one window only with their gaps filled.
 	shortfalls   map[string]bool
 	shortfallsAt int64
+	// eitherWay is the result of lackingOfRestore.
+	eitherWay []dependence
 	// takeover is the result of ofTakeover, in which isOfTakeover is set.
 	takeover     *holeJudge
 	isOfTakeover bool
@@ -129,7 +131,7 @@ func (j *holeJudge) judge(
 	if !j.areKept() {
 		return breaches, nil
 	}
-	if window <= j.Restored.To && len(j.Dependences.of(j.rule, present)) > 0 {
+	if window <= j.Restored.To && len(j.lackingOfRestore()) > 0 {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
 	}
 	if err := j.dropStartsInTakeover(ctx, window, breaches, before); err != nil {
@@ -227,7 +229,7 @@ func (j *holeJudge) readsRestoredUntil(window int64) (until int64) {
 	if gap.To == 0 || window > gap.To+mostHeld {
 		return 0
 	}
-	for _, d := range j.Dependences.of(j.rule, present) {
+	for _, d := range j.lackingOfRestore() {
 		offset, length := d.offset.Milliseconds(), d.length.Milliseconds()
 		last := gap.To + min(offset+length, mostHeld)
 		if d.against == nil && length < gapLengthsHeld*(gap.To-gap.From) && gap.From+offset <= window && window <= last {

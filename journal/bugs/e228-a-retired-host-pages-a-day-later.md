@@ -30,8 +30,8 @@ Let the mark outlast the samples that it covers. For example, make the hosts' ra
 
 ## The fix
 
-The pack remembers a host for 23 hours, and a mark for half an hour more. So a retention of one day hides neither. A pack that is installed already must be installed again.
+The alert and the list forget a host that has been silent for 23 hours, which is before a retention of one day can hide its mark. A pack that is installed already must be installed again.
 
 ## The test
 
-`TestAMarkOutlastsItsHostsSamplesWithinADaysRetention`.
+`TestThePackIsValidAndItsAlertAgreesWithTheListOfHosts` and `TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop`.

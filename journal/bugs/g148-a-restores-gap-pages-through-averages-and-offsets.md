@@ -6,11 +6,11 @@ Harm: False pages
 
 Cause: Late samples in rules
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-The gap of a restore pages through averages, quantiles and differences with an offset. No test shows it yet.
+The gap of a restore can page through an average or an offset in a recording rule that the alert reads. So can the gap of a recovery, or an SDK's, through any average, quantile or offset. No test shows it yet.
 
 ## How it showed
 
@@ -33,3 +33,11 @@ With a nightly backup, an availability alert over a day is judged on the first m
 ## The cause
 
 Fairly sure. The hold goes by the effects in `internal/rules/lack.go`, where "what it does not know has no such effect". A sparse range is taken to move no average, and an outdated last value to move no result. That is the table behind E500 and E221. But these samples never come, so evaluating again when late samples arrive will not mend this: the hold for lost samples needs the fix too.
+
+## The fix
+
+For the gap of a restore, a selector of the alert counts if it has an offset, or is under any function of a range that is not known to move one way. The gaps of a recovery and of an SDK still go by `lack.go` alone.
+
+## The test
+
+`TestAnAverageOrAnOffsetThatReadsTheGapOfARestoreDoesNotPage`.

@@ -27,11 +27,12 @@ import (
 const (
 	hostLabel   = "instance"
 	silentAfter = 90 * time.Second
-	// memory is less than the least retention in days, so that a host's mark outlasts its last sample.
-	memory = 23 * time.Hour
+	memory      = "1d"
+	// forgottenAfter is less than a day by more than shutdownTime, since a retention of one day hides a host's mark before its last sample.
+	forgottenAfter = 23 * time.Hour
 	// retiredMetric has, for a host, the time up to which its samples no longer count as a sign that it should be running.
 	retiredMetric = model.UsagePrefix + "host_retired_timestamp_seconds"
-	retirements   = "last_over_time(" + retiredMetric + "[1410m])"
+	retirements   = "last_over_time(" + retiredMetric + "[25h])"
 	anyHost       = `!=""`
 )
 
@@ -56,7 +57,7 @@ const (
 // States returns them with the most urgent first.
 func States() []string { return []string{Dead, Awaited, Alive, Retired} }
 
-// A Host has sent its load within the last 23 hours.
+// A Host has sent its load within the last day.
 type Host struct {
 	Name  string `json:"name"`
 	State string `json:"state"`
@@ -131,12 +132,12 @@ func (c *census) byHost(ctx context.Context, expr string, o query.Options) (map[
 	return values, answer.Coverage, nil
 }
 
-// take reads all that time only of the hosts that are silent, since that is a thousand times the samples.
+// take reads a whole day only of the hosts that are silent, since that is a thousand times the samples.
 func (c *census) take(ctx context.Context) error {
 	// A watermark is true of the reads that begin after it was taken.
 	outlook := c.Outlooks(ctx, []*tenant.Tenant{c.tenant})[0]
 	selectors, _ := query.ParseSelectors([]string{"node_load1", "system.cpu.load_average.1m"}) // They are valid.
-	search := query.Search{Selectors: selectors, MinT: c.now.Add(-memory).UnixMilli(), MaxT: c.now.UnixMilli()}
+	search := query.Search{Selectors: selectors, MinT: c.now.Add(-24 * time.Hour).UnixMilli(), MaxT: c.now.UnixMilli()}
 	known, err := c.Engine.LabelValues(ctx, c.tenant.ID, hostLabel, search, query.Options{})
 	if err != nil {
 		return err
@@ -158,7 +159,7 @@ func (c *census) take(ctx context.Context) error {
 		if match != anyHost && 0 < outlook.Tenant && outlook.Tenant < outlook.Limit {
 			o.Outlook, complete = &outlook, outlook.Limit
 		}
-		earlier, coverage, err := c.byHost(ctx, lastSeen(match, fmt.Sprint(memory.Hours(), "h")), o)
+		earlier, coverage, err := c.byHost(ctx, lastSeen(match, memory), o)
 		if err != nil {
 			return err
 		}
@@ -171,6 +172,9 @@ func (c *census) take(ctx context.Context) error {
 	unconfirmed, err := c.withYoungGaps(ctx, silent, &outlook)
 	c.dead = map[string]bool{}
 	for name, last := range seen {
+		if last > retired[name] && float64(c.now.Unix())-last >= forgottenAfter.Seconds() {
+			continue
+		}
 		mark := cmp.Or(lagging[name], complete)
 		c.dead[name] = c.stateOf(last, 0, mark, unconfirmed[name]) == Dead
 		c.result.Hosts = append(c.result.Hosts, Host{name, c.stateOf(last, retired[name], mark, unconfirmed[name]), last})
@@ -289,7 +293,7 @@ func (cfg Config) serveRetire(w http.ResponseWriter, r *http.Request, id string)
 			rest.Fail(w, http.StatusServiceUnavailable, "some partitions do not answer, so nothing was retired; try again")
 			return
 		case !isKnown:
-			rest.Fail(w, http.StatusNotFound, "no host %q has been heard in the last 23 hours, so nothing was retired", name)
+			rest.Fail(w, http.StatusNotFound, "no host %q has been heard in the last day, so nothing was retired", name)
 			return
 		case !c.dead[name]: // It may still be running, even if it is silent or was retired before.
 			until = until.Add(shutdownTime)

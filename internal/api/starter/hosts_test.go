@@ -27,10 +27,11 @@ type stoppedClock struct {
 func (c stoppedClock) Now() time.Time { return c.now }
 
 // The hosts write once a minute. The next sample of the host "late" is 60 s overdue, and that of "gone" 140 s.
+// The mark of the host "old" may have expired.
 func TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop(t *testing.T) {
 	c, now := querytest.New(t, querytest.Config{Nodes: 1, Partitions: 8}), time.Now().Truncate(time.Second)
 	own := c.AddTenant("t", func(*tenant.Settings) {})
-	for host, silence := range map[string]int64{"late": 120, "gone": 200, "again": 10} {
+	for host, silence := range map[string]int64{"late": 120, "gone": 200, "again": 10, "old": 86_000} {
 		s := model.Series{Labels: model.FromStrings(model.MetricName, "node_load1", hostLabel, host)}
 		for ago := silence + 300; ago >= silence; ago -= 60 {
 			s.Points = append(s.Points, model.Point{T: now.UnixMilli() - 1000*ago, V: 1})
@@ -59,6 +60,7 @@ func TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop(t *testing.T) {
 	for host, state := range map[string]string{"late": Awaited, "gone": Dead, "again": Retired} {
 		assert.Contains(t, listed.Body.String(), `"name":"`+host+`","state":"`+state+`"`)
 	}
+	assert.NotContains(t, listed.Body.String(), "old")
 	retired := httptest.NewRecorder()
 	cfg.serveRetire(retired, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"hosts": ["late", "gone", "again"]}`)), "t")
 	require.Equal(t, http.StatusOK, retired.Code, retired.Body.String())

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/query"
@@ -24,7 +23,7 @@ func TestThePackIsValidAndItsAlertAgreesWithTheListOfHosts(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 	down := contents().Groups["hosts-down"]
-	require.Contains(t, down, fmt.Sprintf("time() - %s > %v\n", lastSeen(anyHost, fmt.Sprint(memory.Hours(), "h")), silentAfter.Seconds()))
+	require.Contains(t, down, fmt.Sprintf("time() - %s > %v < %v\n", lastSeen(anyHost, memory), silentAfter.Seconds(), forgottenAfter.Seconds()))
 	require.Contains(t, down, "<= on (instance) "+retirements)
 
 	var board struct {
@@ -63,15 +62,6 @@ func TestAHostIsDeadOnlyOnceItsSilenceCannotBeLateData(t *testing.T) {
 		taken := census{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, now: now, result: Hosts{Complete: c.complete}}
 		require.Equal(t, c.want, taken.stateOf(float64(c.lastSeen), float64(c.retiredUntil), 1000*c.watermark, c.lastSeen == 9_900), "%+v", c)
 	}
-}
-
-// A retention of one day hides a host's mark before its last sample, which may be shutdownTime later.
-func TestAMarkOutlastsItsHostsSamplesWithinADaysRetention(t *testing.T) {
-	expr, err := query.Parse(retirements)
-	require.NoError(t, err)
-	marks := expr.(*parser.Call).Args[0].(*parser.MatrixSelector).Range
-	require.Less(t, memory+shutdownTime, marks)
-	require.Less(t, marks, 24*time.Hour)
 }
 
 func TestAScriptTakesNoAddressThatAShellWouldExpand(t *testing.T) {

@@ -178,6 +178,8 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 			w.Reached["lane_rejoined"]++
 		case now.Revision == before.Revision && now.Next == before.Next && !slices.EqualFunc(now.Rules, before.Rules, sameEarlyTransitions):
 			w.Reached["paged_early"]++
+		case now.Next == before.Next && now.Last == before.Last && now.LookedAt > before.LookedAt:
+			w.Reached["looked_again"]++
 		case now.Revision != before.Revision && now.Next == before.Next:
 			w.Reached["group_redefined"]++
 		default:

@@ -117,7 +117,7 @@ const NoHosts = ({ filtered }: { filtered: boolean }) =>
   filtered ? (
     <Empty title="No host matches" />
   ) : (
-    <Empty title="No host has been heard in the last 23 hours">
+    <Empty title="No host has been heard in the last day">
       <p>A host is an instance that sends its load, from node_exporter or an OpenTelemetry Collector.</p>
       <Link to={page("/start")}>Get started</Link>
     </Empty>

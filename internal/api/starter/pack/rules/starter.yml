@@ -8,10 +8,10 @@ groups:
       # up == 0 cannot fire for a host that takes its agent with it, so this goes by the host's last sample.
       - alert: HostDown
         expr: |-
-          time() - max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[23h]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[23h])) > 90
+          time() - max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[1d]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[1d])) > 90 < 82800
           unless on (instance) (
-            max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[23h]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[23h]))
-            <= on (instance) last_over_time(tidemark_tenant_host_retired_timestamp_seconds[1410m])
+            max by (instance) (ts_of_last_over_time(node_load1{instance!=""}[1d]) or ts_of_last_over_time(system.cpu.load_average.1m{instance!=""}[1d]))
+            <= on (instance) last_over_time(tidemark_tenant_host_retired_timestamp_seconds[25h])
           )
         labels:
           severity: critical
