@@ -23,6 +23,8 @@ import (
 
 // Restored says what a restore has sent, and what it could not.
 type Restored struct {
+	// Marked says that the answers about the time since the backup are marked.
+	Marked     bool  `json:"marked,omitempty"`
 	Tenants    int   `json:"tenants"`
 	RuleGroups int   `json:"rule_groups"`
 	Points     int64 `json:"points"`
@@ -41,6 +43,8 @@ type RestoreOptions struct {
 	Only []string
 	// Replace undoes the edits that are later than the backup.
 	Replace bool
+	// NoGap says that the source took no points after the backup began, so that answers about that time need no mark.
+	NoGap bool
 	// SettingsOnly stops before the points, once the senders have been let in.
 	SettingsOnly bool
 	// SecretsKey is the text of that which the secrets were encrypted with, if it is not the cluster's.
@@ -119,7 +123,11 @@ func Restore(ctx context.Context, from Store, to client.Cluster, how RestoreOpti
 			return nil
 		}
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
-		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
+		err := r.replayFile(ctx, from, p, users)
+		if err != nil {
+			r.noteLacking(users...)
+		}
+		return r.goOn(err, "%s", r.fileName(p))
 	}
 	return r.run(ctx, len(m.Archives), progress)
 }
@@ -356,6 +364,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	if r.Tenant != "" {
 		r.noteRecovery(users, a.RecoveredAt)
 		for _, name := range a.Lost {
+			r.noteLacking(users...)
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
 		}
 		if err := r.saveDashboards(ctx, users[0], a.Dashboards, func(string) int64 { return r.Began.UnixMilli() }); err != nil {
@@ -397,8 +406,8 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 			return err
 		}
 		err = r.resend(ctx, replica.seriesOf(ctx, t), t, r.expiredBefore(t, asOf, replica.timeline))
-		if len(replica.lostOf(t)) > 0 {
-			r.note(func() { r.lacksPoints[t.ID] = true })
+		if len(replica.lostOf(t)) > 0 || err != nil {
+			r.noteLacking(t)
 		}
 		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
 			return err
