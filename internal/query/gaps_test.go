@@ -86,7 +86,7 @@ func reshardedCluster(t *testing.T) *querytest.Cluster {
 	c.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 1 })
 	c.Reshard("t", tenant.Span{From: afterEpoch(540), ShardSize: 32})
 	for host := range 12 {
-		c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", fmt.Sprint(host), "", 0, 615))
+		c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", fmt.Sprint(host), "", 520-40*int64(host), 615))
 	}
 	c.WriteFrom(shard.Origin{Via: 1}, "t", scraped("n", "stopped", "", 0, 535))
 	return c

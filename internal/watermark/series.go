@@ -245,12 +245,11 @@ func (t Trouble) endedBefore(e Evidence) bool {
 
 // WasDueAgainBy reports whether the point after a series' last would have come by a time, in good health.
 func (e Evidence) WasDueAgainBy(at int64) bool {
-	for g := range e.gaps(1, 0) {
-		if g.silent() {
-			return g.dueBy <= at
-		}
+	var longest int64
+	for i := 1; i < len(e.Times); i++ {
+		longest = max(longest, e.Times[i]-e.Times[i-1])
 	}
-	return true
+	return e.lastTime()+cmp.Or(longest*5/4, longestInterval) <= at
 }
 
 // A gap is a span in which a series could have another point.
