@@ -263,3 +263,16 @@ func TestAGapDoesNotAgeWhileTidemarkIsOutOfReach(t *testing.T) {
 		assert.Empty(t, pages+w.runTo(500))
 	})
 }
+
+// The host's last value before it is cut off is a spike.
+func TestAnAlertDoesNotRunAheadOfTheWaitingRecorderInItsGroup(t *testing.T) {
+	for _, recorded := range []string{"sum(load)", "max by (host) (load)"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-95=1 95-100=9 100-400=1` + "\n" + `load{host="b"} 0-400=1`)
+			w.failUnseen(`load{host="a"}`, 100, 180, 180)
+			w.load(`{name: g, interval: 5s, rules: [{record: total, expr: '`+recorded+`'}, {alert: High, expr: total > 8, for: 30s}]}`, 0)
+			assert.Empty(t, w.runTo(300), recorded)
+		})
+	}
+}

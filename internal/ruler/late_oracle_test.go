@@ -29,6 +29,8 @@ type lateHistory struct {
 	*world
 	*rand.Rand
 	isLate bool
+	// sharesGroup says that the recorders and their readers are in one group.
+	sharesGroup bool
 	// longest is the most that a sender is late, in seconds.
 	longest int
 	// rules has the text of each rule by its name.
@@ -115,6 +117,9 @@ func (h *lateHistory) play() (pages, records string) {
 	h.rules["r0"], h.rules["r1"] = h.expression([]string{"x", "y"}), h.expression([]string{"x", "y", "r0"})
 	recorders := fmt.Sprintf(`{record: r0, expr: '%s'}, {record: r1, expr: '%s'}`, h.rules["r0"], h.rules["r1"])
 	groups := []struct{ name, rules string }{{"raw", raw}, {"recorders", recorders}, {"readers", readers}}
+	if h.sharesGroup {
+		groups[1].rules, groups[2].rules = recorders+", "+readers, "{record: other, expr: x}"
+	}
 	put := func(i, edit int) {
 		h.load(fmt.Sprintf(`{name: %s, interval: 10s, rules: [%s, {alert: Never, expr: x > %d}]}`, groups[i].name, groups[i].rules, 100+edit), i%partitions)
 	}
@@ -216,6 +221,7 @@ type lateOutcome struct {
 func playLateHistory(t *testing.T, seed uint64, longest int, isLate bool) (outcome lateOutcome) {
 	bubble.Test(t, func(t *testing.T) {
 		h := &lateHistory{world: newWorld(t, "http://a"), Rand: rand.New(rand.NewPCG(seed, 9)), isLate: isLate, longest: longest, rules: map[string]string{}}
+		h.sharesGroup = seed%2 == 1
 		pages, records := h.play()
 		outcome = lateOutcome{spellsOf(pages, changesEnd+200), spellsOf(pages, math.MaxInt), h.reportedSpells(pages), pointsUntil(records, changesEnd+200), h.rules, nil}
 		for _, r := range h.shortRecords() {

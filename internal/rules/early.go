@@ -273,7 +273,11 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	o.Recorded, o.Pace = e.State.Last, e.Paces.readBy(r, e.State.Last)
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
-	if e.InputsWritten != 0 {
+	isOwnRecorder := func(other *Rule) bool {
+		return other.Recording && other.In(e.State.Members) && slices.ContainsFunc(r.reads, func(s selector) bool { return s.sees(other.Name, true) })
+	}
+	// InputsWritten is of other lanes. A recorder of this one waits with its reader.
+	if e.InputsWritten != 0 && !slices.ContainsFunc(e.Group.Rules, isOwnRecorder) {
 		o.Recorded = e.InputsWritten + e.Wait + 1
 		return o, true
 	}

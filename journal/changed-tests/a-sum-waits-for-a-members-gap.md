@@ -9,6 +9,8 @@
 | `TestARuleWhoseAlertsStayAsTheyAreAsksForNoGaps` | That recorders and standing alerts ask for no gaps | `TestOnlyRulesWithAResultAskForGapsAndAllInOneQuery` has exact counts for both kinds |
 | The scenario `batches` | 20 and 12 queries in a hold, and 1 and 6 after it | 23 and 18, and 3 and 9 |
 | `TestAValueInALabelLeavesRoomForSendersAndOtherAlerts` | Nothing about gaps, but its series have one sample, and it needs windows at once | It has `confirm_seconds=0` |
+| `TestAnAlertOnARangeOfRecordsGoesByThePointsThatHaveComeSince` | That records are audited after their gap was filled by *backfill* | The gap is filled by an ordinary late write, with the same checks. Records are audited only where such a write has reached, and the promise about late data does not cover backfill |
+| The simulation's check of the order of windows | That each change of a group moves it on, pages early or redefines it | It may also raise the lane's `LookedAt`, and must then leave its windows as they are |
 
 The ruler's fake engine no longer takes 20 s to count the series of a rule whose own expression crashes its sandbox.
 

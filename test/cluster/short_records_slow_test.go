@@ -30,7 +30,7 @@ func TestAnAlertOnARangeOfRecordsGoesByThePointsThatHaveComeSince(t *testing.T) 
 	m.must("POST", "/prometheus/config/v1/rules/n",
 		`{name: g, interval: 1s, rules: [{record: hosts, expr: 'count by (job) (count_over_time(load_value[2s]))'}, {record: copy, expr: hosts}]}`)
 	m.awaitWindow(from.Add((gap + 8) * time.Second))
-	m.backfillLines(points("late", "a", gap+1, gap+4))
+	m.must("POST", "/api/v2/write", points("late", "a", gap+1, gap+4))
 
 	m.must("POST", "/prometheus/config/v1/rules/n", `{name: readers, interval: 1s, rules: [{alert: Few, expr: 'min_over_time(copy[10m] offset 2s) < 2'}]}`)
 	eventually(t, func(t *assert.CollectT) {
