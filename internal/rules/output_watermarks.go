@@ -117,13 +117,13 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 }
 
 // vouchesForHost reports whether a selector's series can reach an output only if they are of its host, and a series of that host
-// in any selector shows that it is not an awaited sender's.
+// in any selector of the same metric shows that it is not an awaited sender's. Another metric may come by another way.
 func (w outputWatermarks) vouchesForHost(in influence, output model.Labels) bool {
 	for i, other := range w.influences {
 		sharesHost := func(label string) bool {
 			return len(output.Get(label)) > 0 && in.kept.has(label) && other.kept.has(label)
 		}
-		if len(w.vouched[i]) > 0 && slices.ContainsFunc([]string{"host", "instance"}, sharesHost) && w.vouched[i][other.kept.project(output)] {
+		if len(w.vouched[i]) > 0 && in.metric() != "" && in.metric() == other.metric() && slices.ContainsFunc([]string{"host", "instance"}, sharesHost) && w.vouched[i][other.kept.project(output)] {
 			return true
 		}
 	}
@@ -131,8 +131,12 @@ func (w outputWatermarks) vouchesForHost(in influence, output model.Labels) bool
 }
 
 // isTidemarks reports whether the selector names a metric that no sender writes.
-func (in influence) isTidemarks() bool {
-	return slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool {
-		return m.Name == model.MetricName && strings.HasPrefix(m.Value, model.UsagePrefix)
-	})
+func (in influence) isTidemarks() bool { return strings.HasPrefix(in.metric(), model.UsagePrefix) }
+
+// metric returns the name that the selector asks for, or the empty string.
+func (in influence) metric() string {
+	if i := slices.IndexFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == model.MetricName }); i >= 0 {
+		return in.equal[i].Value
+	}
+	return ""
 }
