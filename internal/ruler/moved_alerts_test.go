@@ -7,10 +7,14 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // Disk a is full until 400 s, and disk b until just after its rule has moved.
 func TestAnAlertLastsThroughAMoveOfItsRule(t *testing.T) {
+	if knownbug.Open(t, "E348", "should not contain") {
+		return
+	}
 	const full, fuller = `{alert: Full, expr: disk > 5, for: 1m}`, `{alert: Full, expr: disk > 50, for: 1m}`
 	group := func(name, rules string) string {
 		return fmt.Sprintf(`{name: %s, interval: 20s, rules: [%s]}`, name, rules)

@@ -47,8 +47,7 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 			}
 		}
 	}
-	awaited := s.awaitedHeirs(ctx, r, tenant, to, ending) // This comes first, so that an heir which is not awaited has its pages by now.
-	return append(awaited, s.askForNamesakes(ctx, question, places)...)
+	return s.askForNamesakes(ctx, question, places)
 }
 
 // resolutions implements notify.DispatcherConfig.Resolutions.

@@ -277,7 +277,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.Inputs = rules.Inputs{
 		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
 		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
-		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(), LastElsewhere: s.lastElsewhere,
+		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(),
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))

@@ -244,18 +244,17 @@ func (n *rerun) fill(op *rulestate.Look) (points []model.Series, isWhole bool) {
 				return points, false
 			}
 		}
-		key := string(s.Labels)
 		switch {
 		case s.hasPaged:
 		case s.end == 0:
 			op.Put = append(op.Put, s.Alert)
-		case s.Hole.Until == 0 && (n.pagedAt[key] >= s.end || current[key].Firing() || known.Early[key].Window != 0):
+		case s.Hole.Until == 0 && (n.pagedAt[string(s.Labels)] >= s.end || current[string(s.Labels)].Firing() || known.Early[string(s.Labels)].Window != 0):
 			s.Hole = rulestate.Hole{Until: s.end, Cause: rulestate.Late} // Its page would end the later one.
 			fallthrough
 		default:
 			op.Missed = append(op.Missed, rulestate.Transition{Alert: s.Alert, Window: s.end})
 		}
-		points = append(points, n.pointsOf(s, known.Alerts[key])...)
+		points = append(points, n.pointsOf(s, known.Alerts[string(s.Labels)])...)
 	}
 	return points, true
 }

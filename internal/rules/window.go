@@ -89,8 +89,6 @@ type Inputs struct {
 	Lags       []Lag
 	Beginnings *Beginnings
 	Unstarted  *Unstarted
-	// LastElsewhere returns the last window before another in which an alerting rule was evaluated in a place that it has since left, or 0.
-	LastElsewhere func(r *Rule, window int64) int64
 	// LooksAgain says that the log may note the windows in which an alerting rule fails. See look.go.
 	LooksAgain bool
 }
@@ -382,9 +380,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	followed := withPending(before, w.Unstarted.pending(w.state, r))
 	breaches, over, err := w.confirmedBreaches(ctx, store, r, followed)
 	if err != nil {
-		return rulestate.Change{}, err
-	}
-	if err := w.inheritStarts(ctx, store, r, before, breaches); err != nil {
 		return rulestate.Change{}, err
 	}
 	if breaches, err = w.judgeHoles(ctx, store, r, breaches, followed); err != nil {

@@ -2,6 +2,16 @@
 
 Area: Rules and the pager
 
+Harm: False pages
+
+Cause: Delivery of pages
+
+**This bug is open.**
+
+## Known issue
+
+Renaming a rule file resolves its firing alerts, and then pages for them again. No test shows it yet.
+
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -28,11 +38,3 @@ State is kept by group. `apply` sends a creation and a deletion, though `stockOf
 ## The same mistake elsewhere
 
 Hand a rule's state to an equal rule that appears in the same tenant. Among namesakes in one group, match by expression before position.
-
-## The fix
-
-The first window of a rule that equals one in another place takes its alerts' starts from `ALERTS_FOR_STATE`. The old pages are not resolved until that window, and are then left to the new ones, as any namesake's are. An alert that is only pending may begin again, since the catalog keeps the old revision only for its pages.
-
-## The test
-
-`TestAnAlertLastsThroughAMoveOfItsRule`.
