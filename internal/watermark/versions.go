@@ -23,6 +23,7 @@ const (
 	versionShortOutages       = 11
 	versionLastHosts          = 11
 	versionUnorderedBacklogs  = 11
+	versionLookingAgain       = 12
 	versionExitedZones        = 12
 	versionDeletedTroubles    = 12
 )

@@ -52,6 +52,7 @@ func (s *state) tenantBytes(id string) int {
 	bytes += rejectionBytes(s.Tenants[id].Rejections) + s.Tenants[id].Learned.Bytes()
 	bytes += s.Tenants[id].Samplings.Bytes() + s.Tenants[id].TagKeys.Bytes() + s.Tenants[id].Region.Handover.Bytes()
 	bytes += s.Tenants[id].Region.Retired.Bytes() + s.Tenants[id].Region.Edits.Bytes()
+	bytes += s.Tenants[id].ShortRecords.Bytes()
 	for _, former := range s.Tenants[id].FormerRules {
 		bytes += len(former.Match)
 	}
@@ -98,6 +99,8 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.AllowFor.Tenant, 0
 	case c.AdoptNotes != nil:
 		return c.AdoptNotes.Tenant, 0
+	case c.NoteShortRecords != nil:
+		return c.NoteShortRecords.Tenant, 0
 	case c.NoteSamplings != nil:
 		return c.NoteSamplings.Tenant, 0
 	case c.NoteTagKeys != nil:
