@@ -243,6 +243,15 @@ func (t Trouble) endedBefore(e Evidence) bool {
 	return e.Times[0]-2*longest > t.To
 }
 
+// WasDueAgainBy reports whether the point after a series' last would have come by a time, in good health.
+func (e Evidence) WasDueAgainBy(at int64) bool {
+	var longest int64
+	for i := 1; i < len(e.Times); i++ {
+		longest = max(longest, e.Times[i]-e.Times[i-1])
+	}
+	return e.lastTime()+cmp.Or(longest*5/4, longestInterval) <= at
+}
+
 // A gap is a span in which a series could have another point.
 type gap struct {
 	Span

@@ -6,6 +6,8 @@ import "context"
 type BeginDeletion struct {
 	ID     uint64 `json:"id"`
 	Tenant string `json:"tenant"`
+	// Asked, from cluster version 12, says that no retention rule made it.
+	Asked bool `json:"asked,omitempty"`
 	// Repeats, from cluster version 12, is set if the deletion was made in another cluster, and is the run that repeats it.
 	Repeats *Run `json:"repeats,omitempty"`
 	// OfCopy goes with Repeats, and says that the tenant must be a standby. Otherwise it must not.
@@ -46,6 +48,9 @@ func (s *state) beginDeletion(c BeginDeletion) error {
 	}
 	d := &record.Deletions
 	d.Steps, d.Last = d.Steps+1, c.ID
+	if c.Asked {
+		d.Asked++
+	}
 	return s.setTenant(c.Tenant, record)
 }
 

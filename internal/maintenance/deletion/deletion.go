@@ -84,6 +84,8 @@ type request struct {
 	Series         []byte          `json:"series,omitempty"`
 	Tenant         string          `json:"tenant,omitempty"`
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
+	// Rule, if there is one, must still be in force as the Series are deleted.
+	Rule *tenant.BoundRule `json:"rule,omitempty"`
 	// Generation is that of the tenant whose Series are meant.
 	Generation *uint64 `json:"generation,omitempty"`
 	// Epochs are 0 before cluster version 12.
@@ -150,7 +152,7 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 			return err
 		}
 	}
-	return replica.DeleteSeries(ctx, *d)
+	return replica.DeleteSeriesIf(ctx, *d, s.checkOf(r))
 }
 
 // deleteTenant resolves the tenant's pages before they leave the log, since only the log can tell the next attempt of them. It does
@@ -215,12 +217,12 @@ func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin cata
 	if err != nil {
 		return err
 	}
-	begin.ID, begin.Tenant = d.ID, t.ID
+	begin.ID, begin.Tenant, begin.Asked = d.ID, t.ID, d.Rule == nil && s.cfg.ClusterVersion().WritesV11()
 	epochs, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
 	if err != nil {
 		return err
 	}
-	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation, Epochs: epochs})
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Rule: d.Rule, Generation: &t.Generation, Epochs: epochs})
 	if err == nil {
 		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)

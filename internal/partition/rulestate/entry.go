@@ -44,7 +44,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
 			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names, PagesEnd: m.PagesEnd,
 			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
-			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members,
+			Paces: codec.Convert(m.Paces, paceFromProto), Members: m.Members, Definitions: m.Definitions,
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
@@ -54,6 +54,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		}
 	case *rulestatepb.Op_Adopt:
 		return d.adopt(op.Adopt)
+	case *rulestatepb.Op_Look:
+		return d.look(op.Look)
 	case *rulestatepb.Op_Owe:
 		return oweFromProto(op.Owe)
 	case *rulestatepb.Op_Recover:
@@ -89,7 +91,9 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect, FormerGaps: m.FormerGaps}
 	case *rulestatepb.Op_Deliver:
 		m := op.Deliver
-		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved, Checked: m.Checked, Unchecked: m.Unchecked}
+		return Deliver{
+			Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved, Checked: m.Checked, Unchecked: m.Unchecked, Withdrawn: m.Withdrawn,
+		}
 	case *rulestatepb.Op_Discard:
 		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages, Settled: op.Discard.Settled}
 	}
@@ -102,7 +106,7 @@ func (d Define) toProto() *rulestatepb.Op {
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
 		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names, PagesEnd: d.PagesEnd,
 		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
-		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members,
+		Paces: codec.Convert(d.Paces, Pace.toProto), Members: d.Members, Definitions: d.Definitions,
 	}}}
 }
 
@@ -149,7 +153,7 @@ func (r Remove) toProto() *rulestatepb.Op {
 
 func (d Deliver) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Deliver{Deliver: &rulestatepb.Deliver{
-		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved, Checked: d.Checked, Unchecked: d.Unchecked,
+		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved, Checked: d.Checked, Unchecked: d.Unchecked, Withdrawn: d.Withdrawn,
 	}}}
 }
 
@@ -162,6 +166,7 @@ func (c Change) toProto() *rulestatepb.Change {
 	return &rulestatepb.Change{
 		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Results: c.Results.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
 		Drop: codec.Convert(c.Drop, bytesOf), Appeared: codec.Convert(c.Appeared, bytesOf), Vanished: codec.Convert(c.Vanished, bytesOf),
+		Unjudged: c.Unjudged,
 	}
 }
 
@@ -169,6 +174,7 @@ func (d *decoder) change(m *rulestatepb.Change) Change {
 	return Change{
 		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Results: resultsFromProto(m.Results), Put: codec.Convert(m.Put, d.alert),
 		Drop: codec.Convert(m.Drop, d.labels), Appeared: codec.Convert(m.Appeared, d.labels), Vanished: codec.Convert(m.Vanished, d.labels),
+		Unjudged: m.Unjudged,
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 	firstRetry, lastRetry = time.Second, 30 * time.Second
 	// longestPause bounds what a receiver may ask for instead, so that a wrong header cannot keep a page back for hours.
 	longestPause = 10 * time.Minute
-	// giveUpAfter is how long an alert that has ended is kept for an integration that fails.
-	giveUpAfter = time.Hour
+	// An alert that has ended is kept for an integration that fails. After surelyKeptFor it needs room that no newer one does.
+	surelyKeptFor = time.Hour
 	// keepEndedFor is how long an alert that has ended is kept in any case, so that a late request cannot make it fire again.
 	// Only the latest maxEndedBytes are kept for that, and fewer in a pager with little room.
 	keepEndedFor  = 15 * time.Minute
@@ -37,15 +37,18 @@ const (
 	leadersApart = 5 * time.Second
 )
 
-// MaxAttemptsAtOnce bounds the notifications under way to one integration, and MaxTenantAttempts those of a tenant.
+// MaxAttemptsAtOnce bounds the first attempts under way to one integration, and MaxTenantAttempts those of a tenant. Retries have as many.
 // So a receiver that hangs leaves room for the tenant's others.
 const MaxAttemptsAtOnce, MaxTenantAttempts = 8, 64
 
+// maxBacklog bounds Plan.Backlog, but for the first notification of each integration.
+const maxBacklog = 512
+
 // A Plan is what a tenant's pager is to do now.
 type Plan struct {
-	// Notifications are to be sent, in this order if not all at once. There are no more than could be under way together, and
-	// the others that are due are in a later plan.
-	Notifications []*Notification
+	// Notifications are to be sent, in this order if not all at once. There are no more than could be under way together.
+	// Backlog has the next that are due, so that a storm needs no new plan for each few. Any others are in a later plan.
+	Notifications, Backlog []*Notification
 	// Change records the flushes that notify nobody, and forgets what is no longer needed. It is nil if there is nothing of either.
 	Change *pagerstate.Change
 	// Next is when to plan again if the state has not changed by then.
@@ -67,6 +70,8 @@ type planning struct {
 	needed map[*Alert]bool
 	// unsettled has the ended alerts that will be owed a page if what inhibited them turns out to have ended sooner.
 	unsettled map[*Alert]bool
+	// crowdedOut has the alerts that ended long ago, and for which there is no room.
+	crowdedOut map[*Alert]bool
 	// crowded says that the alerts take over half of their room.
 	crowded bool
 	// muted has the alerts that are in Plan.Muted.
@@ -98,6 +103,7 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 		alertBytes += pagerstate.Memory(a)
 	}
 	w.unsettled, w.crowded = map[*Alert]bool{}, p.AlertBytes != 0 && alertBytes > p.AlertBytes/2
+	w.crowdedOut = w.findCrowdedOut()
 	moving := w.moveDebts(ctx)
 	w.busy = func(key uint64) bool { return moving[key] || busy(key) }
 	for _, g := range w.Groups {
@@ -118,6 +124,27 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 	}
 	w.limitNotifications()
 	return w.Plan, nil
+}
+
+// findCrowdedOut lets the alerts that ended long ago have a quarter of the room, and less once the others take over half.
+// Otherwise one receiver that is down for good would keep new alerts from all the others. The oldest go first.
+func (w *planning) findCrowdedOut() map[*Alert]bool {
+	out, all := map[*Alert]bool{}, cmp.Or(w.planner.AlertBytes, math.MaxInt64)
+	var old []*Alert
+	room := all / 4 * 3
+	for _, a := range w.Alerts {
+		if w.now-a.until > surelyKeptFor.Milliseconds() {
+			old = append(old, a)
+		} else {
+			room -= pagerstate.Memory(a.Alert)
+		}
+	}
+	room = min(room, all/4)
+	for _, a := range slices.Backward(old) {
+		room -= pagerstate.Memory(a.Alert)
+		out[a] = room < 0
+	}
+	return out
 }
 
 // Postpone leaves a notification out of the plans for as long as its receiver has asked. Only this Planner knows of
@@ -144,20 +171,23 @@ func (w *planning) admit(g *Group) bool {
 	return true
 }
 
-// limitNotifications keeps as many notifications as the tenant and each integration may send at once. It prefers the
-// fewest attempts, so that a failing notification cannot starve the others.
+// limitNotifications keeps as many notifications as the tenant and each integration may send at once, and the backlog. It prefers the
+// fewest attempts, so that a failing notification cannot starve the others, and then pages to resolutions and repeats.
 func (w *planning) limitNotifications() {
-	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
-	counts := map[*amconfig.Integration]int{}
-	kept := 0
-	w.Notifications = slices.DeleteFunc(w.Notifications, func(n *Notification) bool {
-		if kept == MaxTenantAttempts || counts[n.Integration] == MaxAttemptsAtOnce {
-			return true
-		}
-		counts[n.Integration]++
-		kept++
-		return false
+	all := slices.Concat(w.Notifications, w.Backlog)
+	slices.SortStableFunc(all, func(a, b *Notification) int {
+		return cmp.Or(a.Attempts()-b.Attempts(), min(len(b.untold), 1)-min(len(a.untold), 1), cmp.Compare(a.dueAt, b.dueAt))
 	})
+	w.Notifications, w.Backlog = nil, nil
+	counts := map[*amconfig.Integration]int{}
+	for _, n := range all {
+		switch counts[n.Integration]++; {
+		case len(w.Notifications) < MaxTenantAttempts && counts[n.Integration] <= MaxAttemptsAtOnce:
+			w.Notifications = append(w.Notifications, n)
+		case len(w.Backlog) < maxBacklog, counts[n.Integration] == 1 && len(w.Backlog) < 2*maxBacklog: // No integration is crowded out.
+			w.Backlog = append(w.Backlog, n)
+		}
+	}
 }
 
 // consider flushes a group for one integration, if that is due.
@@ -168,11 +198,11 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 		r = w.newRecord(place{g, in, key})
 	}
 	told := toldOf(r)
-	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
+	failedForLong := r.Failure != nil && w.now-r.Failure.Since > surelyKeptFor.Milliseconds()
 	review := w.review(g, r)
 	var members []*Alert
 	for _, a := range g.Alerts {
-		givenUp := failedForLong && w.now-a.until > giveUpAfter.Milliseconds()
+		givenUp := failedForLong && w.crowdedOut[a]
 		if a.FiresAt(w.now) || (!givenUp && (told[a.id] || a.FiresAt(r.FlushedAt) || review.recalls(ctx, a))) {
 			members = append(members, a)
 			w.needed[a] = true
@@ -197,7 +227,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	if in.SendResolved {
 		w.doubtRefired(r, due, members, told)
 	}
-	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, listedAt: w.now, writesV11: w.planner.WritesV11}
+	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r, dueAt: due, listedAt: w.now, writesV11: w.planner.WritesV11}
 	review.sort(ctx, n, members, told, due)
 	if !review.putOff(n, told, due) {
 		w.flush(n, review, members, told)
@@ -337,7 +367,7 @@ func (w *planning) flush(n *Notification, review review, members []*Alert, told 
 	}
 	n.untold = slices.DeleteFunc(append(debtsOf(r), r.Firing...), func(id uint64) bool { return told[id] })
 	w.Notifications = append(w.Notifications, n)
-	if len(w.Notifications) == 2*MaxTenantAttempts {
+	if len(w.Notifications) == maxBacklog {
 		w.limitNotifications()
 	}
 }
