@@ -31,6 +31,9 @@ func (sh *Shard) Recover(life uint64, head *SavedList, repeatDeletions func()) {
 // So a head counts as a fork's unless the epochs show that it is none. That loses nothing, since it is then set aside.
 // The terms still tell for the empty entry with which a term begins.
 func (l *SavedList) IsOfAFork(commit uint64, terms []TermStart, epochs Epochs) bool {
+	if commit == 0 {
+		return false // The other log has nothing to lose.
+	}
 	var own, others uint64
 	index := min(commit, l.Index)
 	for i, term := range l.header.Terms {
