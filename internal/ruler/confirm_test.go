@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -150,19 +149,23 @@ func TestAnAlertThatWaitsForConfirmationDelaysNoOther(t *testing.T) {
 }
 
 func TestARecordThatWaitsForConfirmationDelaysNoOtherAlertOfItsGroup(t *testing.T) {
-	if knownbug.Open(t, "G201", `Expect "" to match`) {
-		return
-	}
-	pagesBesideAGap(t, "of recorded input", `{record: sums, expr: 'sum_over_time(load[10s])'}, {alert: Slow, expr: 'sum by (host) (sums) < 20'}`)
+	const sums = `{record: sums, expr: 'sum_over_time(load[10s])'}, `
+	pagesBesideAGap(t, "of recorded input", sums+`{alert: Slow, expr: 'sum by (host) (sums) < 20'}`)
+	pagesBesideAGap(t, "of a chain", sums+`{record: chain, expr: 'max by (host) (sums)'}, {alert: Slow, expr: 'chain < 20'}`)
+	pagesBesideAGap(t, "of a chain's sum", sums+`{record: chain, expr: 'max by (host) (sums)'}, {alert: Slow, expr: 'sum by (host) (chain) < 20'}`)
+}
+
+func TestAGapDelaysNoOtherAlertOfAGroupWithALimit(t *testing.T) {
+	pagesBesideAGap(t, "of a limit", `{record: sums, expr: 'sum_over_time(load[10s])'}, {alert: Slow, expr: 'sums < 20'}`, "limit: 100, ")
 }
 
 // pagesBesideAGap checks that host b's breach pages promptly while host a has a young gap.
-func pagesBesideAGap(t *testing.T, name, rule string) {
+func pagesBesideAGap(t *testing.T, name, rule string, settings ...string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-100=5 900-901=5` + "\n" + `load{host="b"} 0-130=5 130-400=1`)
 		w.runTo(20)
-		w.load(`{name: g, interval: 2s, rules: [`+rule+`]}`, 0)
+		w.load(`{name: g, interval: 2s, `+strings.Join(settings, "")+`rules: [`+rule+`]}`, 0)
 		require.Empty(t, w.runTo(140), name)
 		assert.Regexp(t, `waits for confirmation: .*host="a"`, w.status(), name)
 		assert.NotContains(t, w.status(), "fails", name)
@@ -275,12 +278,36 @@ func TestAGapDoesNotAgeWhileTidemarkIsOutOfReach(t *testing.T) {
 // The host's last value before it is cut off is a spike.
 func TestAnAlertDoesNotRunAheadOfTheWaitingRecorderInItsGroup(t *testing.T) {
 	for _, recorded := range []string{"sum(load)", "max by (host) (load)"} {
+		for _, alerted := range []string{"total", "sum(total)", "max by (host) (total)", "chain", "max by (host) (chain)"} {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-95=1 95-100=9 100-400=1` + "\n" + `load{host="b"} 0-400=1`)
+				w.failUnseen(`load{host="a"}`, 100, 180, 180)
+				w.load(`{name: g, interval: 5s, rules: [{record: total, expr: '`+recorded+`'}, {record: chain, expr: 'sum by (host) (total)'},
+					{alert: High, expr: '`+alerted+` > 8', for: 30s}]}`, 0)
+				assert.Empty(t, w.runTo(300), "%s of %s", alerted, recorded)
+				assert.NotRegexp(t, ` 1[1-9]\ds=(9|10)`, w.points("chain"), "%s of %s", alerted, recorded)
+			})
+		}
+	}
+}
+
+// The first of the late points is a second earlier than the series' step says, and ends the breach. One of the phases has a window in that second.
+func TestAPointThatIsLateAndALittleEarlyIsAwaited(t *testing.T) {
+	for phase := range int64(5) {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
-			w.send(`load{host="a"} 0-95=1 95-100=9 100-400=1` + "\n" + `load{host="b"} 0-400=1`)
-			w.failUnseen(`load{host="a"}`, 100, 180, 180)
-			w.load(`{name: g, interval: 5s, rules: [{record: total, expr: '`+recorded+`'}, {alert: High, expr: total > 8, for: 30s}]}`, 0)
-			assert.Empty(t, w.runTo(300), recorded)
+			for at := phase; at < 400; at += 15 {
+				if at < 150 {
+					w.store(w.sent, model.FromStrings("__name__", "load"), w.epoch+at*1000+500, 9)
+				} else {
+					w.store(w.sent, model.FromStrings("__name__", "load"), w.epoch+at*1000-500, 1)
+				}
+			}
+			w.failUnseen("load", 145, 210, 210)
+			w.load(`{name: g, interval: 5s, rules: [{record: total, expr: sum(load)}]}`, 0)
+			w.runTo(300)
+			assert.NotContains(t, w.points("total"), fmt.Sprintf(" %ds=9", 150+phase))
 		})
 	}
 }

@@ -141,7 +141,8 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 		if handovers != nil && g != nil {
 			handovers = append(handovers, rules.Handover{Rules: g.RecordersOf(metric), At: end})
 		}
-		if handovers != nil && g != nil && len(s.revisions) > 1 && s.source.EndedAt <= end { // The move may have been taken back.
+		// The move may have been taken back.
+		if handovers != nil && g != nil && len(g.RecordersOf(metric)) == 0 && len(s.revisions) > 1 && s.source.EndedAt <= latest {
 			handovers = append(handovers, s.successor(s.revisions[1:], metric, last, latest, parsed))
 		}
 		return handovers

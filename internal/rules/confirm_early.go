@@ -52,6 +52,9 @@ func (e *replay) awaits(ctx context.Context, windows watermark.Span, output mode
 		return true, nil
 	}
 	wait, err := e.confirmer.await(ctx, windows, output)
+	if wait == nil && err == nil {
+		wait, err = e.awaitFeeds(ctx, windows.To, output)
+	}
 	if wait == nil {
 		return false, err
 	}

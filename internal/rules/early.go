@@ -177,7 +177,8 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 		return nil
 	}
 	// Late series can take a result over a limit, or bring it back under. That fails the rule or not, for all its outputs alike.
-	if e.Group.Limit > 0 {
+	// A wait for confirmation is part of good health, though. In that, the limit goes by the series that the watermark has waited for.
+	if e.Group.Limit > 0 && (e.InputsWritten == 0 || e.EndedAt != 0) {
 		return nil
 	}
 	if progress.rules == nil {
@@ -185,6 +186,10 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	}
 	replays, outlook := e.plan(ctx, store, progress), new(e.Outlook)
 	for i, r := range replays {
+		if !r.isFed() {
+			r.progress.waiting, r.progress.asleepAt = true, nil
+			continue
+		}
 		err := r.fillBatch(ctx, replays[i:])
 		if err == nil {
 			err = r.run(ctx)
@@ -229,6 +234,12 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 			continue
 		}
 		outlook, ok := e.outlookFor(r)
+		var feeds []*feed
+		if !ok {
+			if feeds = e.feedsOf(r, replays); feeds != nil {
+				outlook, ok = e.fedOutlookFor(r, true)
+			}
+		}
 		if ok {
 			// A replay would judge the windows that the group is going to pass over.
 			precedes, err := e.Beginnings.precedesInput(ctx, store, e.State, r)
@@ -245,7 +256,7 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 			progress.rules[r.Key] = p
 		}
 		if last, due := e.moveOn(r, &outlook, p); due {
-			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last}
+			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last, feeds: feeds}
 			run.chooseBase()
 			replays = append(replays, run)
 		}
@@ -254,7 +265,10 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 }
 
 // outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
-func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
+func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) { return e.fedOutlookFor(r, false) }
+
+// fedOutlookFor is outlookFor for a rule that may have feeds.
+func (e *EarlyPass) fedOutlookFor(r *Rule, isFed bool) (watermark.Outlook, bool) {
 	if !r.In(e.State.Members) || r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
 		return watermark.Outlook{}, false
 	}
@@ -273,11 +287,9 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	o.Recorded, o.Pace = e.State.Last, e.Paces.readBy(r, e.State.Last)
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
-	isOwnRecorder := func(other *Rule) bool {
-		return other.Recording && other.In(e.State.Members) && slices.ContainsFunc(r.reads, func(s selector) bool { return s.sees(other.Name, true) })
-	}
 	// InputsWritten is of other lanes. A recorder of this one waits with its reader.
-	if e.InputsWritten != 0 && !slices.ContainsFunc(e.Group.Rules, isOwnRecorder) {
+	readsOwn := slices.ContainsFunc(r.reads, func(s selector) bool { return len(e.ownRecorders(s)) > 0 })
+	if e.InputsWritten != 0 && (isFed || !readsOwn) {
 		o.Recorded = e.InputsWritten + e.Wait + 1
 		return o, true
 	}
@@ -305,6 +317,9 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 	if e.ForNotice && !r.Recording {
 		last = e.lastBehind(o.Limit)
 	}
+	if e.Group.Limit > 0 {
+		last = min(last, e.InputsWritten)
+	}
 	if e.EndedAt != 0 && !e.Lasting[r.Key] {
 		last = min(last, e.lastBehind(e.EndedAt+e.Wait))
 	}
@@ -315,7 +330,8 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 	}
 	isConfirmed := p.unconfirmed != 0 && (p.unconfirmed <= e.Confirmation.Through || e.Confirmation.Span == 0)
 	goesOn := e.successorOf(r) != nil
-	if !goesOn && last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
+	mayFeed := r.Recording && e.InputsWritten != 0 && e.isReadInLane(r)
+	if !goesOn && !mayFeed && last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
 		return 0, false
 	}
 	p.unconfirmed = 0

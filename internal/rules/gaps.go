@@ -73,11 +73,8 @@ func (s *Selectors) of(r *Rule) *ruleSelectors {
 		if name := read.selector().name; name == alertsMetric || name == forStateMetric {
 			continue
 		}
-		in := &gapInput{matchers: read.Matchers, readTimes: read.readTimes, kept: everywhere().kept}
-		i := slices.IndexFunc(r.analysis.influences, func(in influence) bool { return in.position == read.position })
-		if i >= 0 && !r.analysis.opaque {
-			in.kept, in.isAggregated = r.analysis.influences[i].kept, r.analysis.influences[i].exposure == aggregated
-		}
+		in := &gapInput{matchers: read.Matchers, readTimes: read.readTimes}
+		in.kept, in.isAggregated = r.influenceOf(read)
 		found.inputs = append(found.inputs, in)
 	}
 	if s.known == nil {
@@ -85,6 +82,15 @@ func (s *Selectors) of(r *Rule) *ruleSelectors {
 	}
 	s.known[r] = found
 	return found
+}
+
+// influenceOf returns the labels that one of the rule's selectors passes on to its outputs, and whether it aggregates that.
+func (r *Rule) influenceOf(read Read) (kept labelFilter, isAggregated bool) {
+	i := slices.IndexFunc(r.analysis.influences, func(in influence) bool { return in.position == read.position })
+	if i < 0 || r.analysis.opaque {
+		return everywhere().kept, false
+	}
+	return r.analysis.influences[i].kept, r.analysis.influences[i].exposure == aggregated
 }
 
 // A gapQuestion asks for the gaps that are due in a span, of the series that a query selects.
@@ -215,9 +221,13 @@ func (c *confirmer) youngest(ctx context.Context, windows watermark.Span, among 
 	return wait, nil
 }
 
+// mostJitter bounds how much earlier than its step says a regular series' point is taken to be missing. It is well within
+// the lateness, so the point of a punctual series has come by the time that such a window is evaluated.
+func (c Confirmation) mostJitter() int64 { return c.Lateness / 3 }
+
 // missedIn reports whether a gap may lack a point in the times that an input reads, and the time from which it ages.
 func (c *confirmer) missedIn(read watermark.Span, in *gapInput, g watermark.Gap) (missed int64, reaches bool) {
-	first := g.Due
+	first := g.Due - min((g.Due-g.After)/5, c.mostJitter())
 	switch {
 	case g.FollowsOnlyPoint() && !g.Unsure:
 		return 0, false // It is listed as unsure too.
@@ -286,7 +296,7 @@ func (c *confirmer) questionOf(in *gapInput) (gapQuestion, *query.Prepared) {
 	}
 	q := gapQuestion{
 		text: "count({" + strings.Join(matchers, ",") + "})", history: history.Milliseconds(),
-		due: watermark.Span{From: c.Through + 1, To: c.last + c.ahead.Milliseconds()},
+		due: watermark.Span{From: c.Through + 1, To: c.last + c.ahead.Milliseconds() + c.mostJitter()},
 	}
 	if in.count == nil || in.count.String() != q.text {
 		in.count, _ = query.Prepare(q.text) // The gaps are then unknown.

@@ -52,6 +52,10 @@ func (n *inevitability) advance(
 	if !n.rule.analysis.hasHarmless() {
 		return nil, nil
 	}
+	if n.feeds != nil { // Its outlook takes all records for complete.
+		n.since = nil
+		return nil, nil
+	}
 	for _, t := range decided {
 		n.paged[string(t.Labels)] = t.Firing()
 	}

@@ -56,6 +56,13 @@ func (f labelFilter) within(names ...string) labelFilter {
 	return labelFilter{only: true, names: slices.DeleteFunc(slices.Clone(names), func(n string) bool { return !f.has(n) })}
 }
 
+func (f labelFilter) and(other labelFilter) labelFilter {
+	if other.only {
+		return f.within(other.names...)
+	}
+	return f.without(other.names...)
+}
+
 // project returns the labels that are in the set, as a key for a map.
 func (f labelFilter) project(ls model.Labels) string {
 	var kept model.Labels

@@ -55,6 +55,10 @@ type replay struct {
 	// maySleep says that the passing of time alone would change nothing in the series that the replay found awaited.
 	maySleep bool
 
+	// feeds are as in confirm_chains.go. A recorder has written all up to wholeThrough that no young gap can reach.
+	feeds        []*feed
+	wholeThrough int64
+
 	marks outputWatermarks
 	// failed has the windows in which the rule fails.
 	failed map[int64]bool
@@ -186,6 +190,9 @@ func (e *replay) fromBase(ctx context.Context) error {
 	found, err := e.queryConfirmed(ctx, s)
 	if err != nil {
 		return err
+	}
+	if limit := e.Group.Limit; limit > 0 && slices.ContainsFunc(found.windows, func(v promql.Vector) bool { return len(v) > limit }) {
+		return faultf("the result is over the group's limit")
 	}
 	evaluated := e.window(len(found.windows) - 1)
 	b := e.base
@@ -444,6 +451,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 	recorded := map[string]int64{}
 	var batch []model.Series
 	var unfinished error
+	whole := e.window(len(windows) - 1)
 	for i, vector := range windows {
 		out := output{at: e.window(i)}
 		if out.at == next.next {
@@ -484,6 +492,8 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 				if out.at > e.progress.recorded[string(point.Labels)] {
 					batch = append(batch, point)
 				}
+			} else if e.unconfirmed[string(point.Labels)] == 0 {
+				whole = min(whole, out.at-1)
 			}
 		}
 		if len(batch) > maxEarlyItems {
@@ -498,6 +508,9 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		return err
 	}
 	e.progress.recorded = recorded
+	if unfinished == nil && len(e.progress.leftOut) == 0 {
+		e.wholeThrough = whole
+	}
 	return unfinished
 }
 
