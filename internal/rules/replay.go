@@ -55,7 +55,7 @@ type replay struct {
 	// maySleep says that the passing of time alone would change nothing in the series that the replay found awaited.
 	maySleep bool
 
-	// feeds are as in confirm_chains.go. A recorder has written all up to wholeThrough that no young gap can reach.
+	// feeds are as in confirm_feeds.go. A recorder has written all up to wholeThrough that no young gap can reach.
 	feeds        []*feed
 	wholeThrough int64
 

@@ -11,8 +11,8 @@ import (
 
 // An aggregate of recorded series cannot tell from those which are still to be written, so it has no early passes as a rule.
 // But a lane that only waits for confirmation knows that of its own recorders: once one has had its turn in a pass, it has
-// written all but the outputs that its young gaps can reach. So a later rule of the same pass is *fed* those gaps, and awaits
-// them as if they were its own. Without that, one pod that ends would delay the pages of every service.
+// written all but the outputs that its young gaps can reach. So a later alerting rule of the same pass is *fed* those gaps, and
+// awaits them as if they were its own. Without that, one pod that ends would delay the pages of every service.
 
 // A feed is a recorder whose gaps can reach a later rule of the same pass.
 type feed struct {
@@ -37,9 +37,9 @@ func (e *EarlyPass) isReadInLane(recorder *Rule) bool {
 	})
 }
 
-// feedsOf returns a rule's feeds, direct or not, or nil unless all of its lane's recorders that it reads are among the earlier replays.
+// feedsOf returns an alerting rule's feeds, or nil unless all of its lane's recorders that it reads are among the earlier replays.
 func (e *EarlyPass) feedsOf(r *Rule, earlier []*replay) (feeds []*feed) {
-	if e.InputsWritten == 0 || e.Group.Ahead > 0 || e.EditedAt >= e.State.Last {
+	if r.Recording || e.InputsWritten == 0 || e.Group.Ahead > 0 || e.EditedAt >= e.State.Last {
 		return nil
 	}
 	for _, read := range r.Reads() {
@@ -49,22 +49,10 @@ func (e *EarlyPass) feedsOf(r *Rule, earlier []*replay) (feeds []*feed) {
 			if i < 0 {
 				return nil
 			}
-			feeds = addFeed(feeds, earlier[i], kept)
-			for _, f := range earlier[i].feeds {
-				feeds = addFeed(feeds, f.recorder, f.kept.and(kept))
-			}
+			feeds = append(feeds, &feed{recorder: earlier[i], kept: kept, indexes: map[*gapIndex]*gapIndex{}})
 		}
 	}
 	return feeds
-}
-
-// addFeed lists each recorder once, however many ways lead from it.
-func addFeed(feeds []*feed, recorder *replay, kept labelFilter) []*feed {
-	if i := slices.IndexFunc(feeds, func(f *feed) bool { return f.recorder == recorder }); i >= 0 {
-		feeds[i].kept = feeds[i].kept.and(kept)
-		return feeds
-	}
-	return append(feeds, &feed{recorder: recorder, kept: kept, indexes: map[*gapIndex]*gapIndex{}})
 }
 
 // isFed reports whether the replay's recorders have written all that no young gap can reach.
