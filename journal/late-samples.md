@@ -61,4 +61,5 @@ Those alerts all fire. A rule without a result costs what it did.
 
 - After 105 s a late host still looks dead, and pages ([E511](bugs/e511-a-host-that-is-late-for-longer-than.md)). A gap does not yet age from its series' last late write.
 - A breach is not made up for a rule whose own definition has been edited since, nor for an alert on records after a gap of over 105 s.
+- One gap still delays some alerts about other series ([G201](bugs/g201-one-ended-pod-delays-punctual-services-pages.md)). A point that is much earlier than its step says ([G200](bugs/g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)), or a new series' second ([G207](bugs/g207-a-new-pods-only-sample-pages-and-is-recorded.md)), is not awaited.
 - The audit's own limits: [E518](bugs/e518-a-short-record-can-still-page.md).

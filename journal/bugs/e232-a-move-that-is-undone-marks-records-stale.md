@@ -30,7 +30,7 @@ Not seen. Find heirs in the revision that is in force at each group's next windo
 
 ## The fix
 
-The later revisions of the group itself count as heirs too.
+The later revisions of the group itself count as heirs too, if they began within the lateness. Without that bound a rule that came back a minute later counted only if the group was behind, which `TestFaultsOfRecordersBesideAHeldSenderOnlyDelayPages` found.
 
 ## The test
 

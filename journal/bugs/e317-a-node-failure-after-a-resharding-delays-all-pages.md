@@ -2,12 +2,6 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-For five minutes after a resharding, a node's failure delays the pages of punctual hosts. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -37,4 +31,10 @@ Fairly sure. `appendIfLagging` in `internal/query/scan/lagging.go` judges each p
 
 Not looked for. The checks for confirmation read series in the same way.
 
-Fix: let a series' part end at the boundary of its span, or merge the parts' evidence at the coordinator.
+## The fix
+
+That of [E225](e225-after-a-resharding-healthy-hosts-wait-for-a-silent-site.md), which has the same cause.
+
+## The test
+
+`TestThePartThatASeriesHasLeftIsAwaitedOnlyUntilItsNextPointWasDue`.

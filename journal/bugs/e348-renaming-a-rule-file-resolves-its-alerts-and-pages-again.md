@@ -10,7 +10,7 @@ Cause: Delivery of pages
 
 ## Known issue
 
-Renaming a rule file resolves its firing alerts, and then pages for them again. No test shows it yet.
+Renaming a rule file resolves its firing alerts, and then pages for them again.
 
 ## How it showed
 
@@ -38,3 +38,12 @@ State is kept by group. `apply` sends a creation and a deletion, though `stockOf
 ## The same mistake elsewhere
 
 Hand a rule's state to an equal rule that appears in the same tenant. Among namesakes in one group, match by expression before position.
+
+## A fix that was undone
+
+In 490ac521, an equal rule's first window took its alerts' starts from the old place's `ALERTS_FOR_STATE`, and the old pages were not resolved until the heir had had a window. That passed the outside test.
+But `TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager` then still had old spells paging and resolving 700 s after its last fault. The cause was not found, so the fix was taken out.
+
+## The test
+
+`TestAnAlertLastsThroughAMoveOfItsRule` is an expected failure.

@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+Cause: Late samples in rules
+
+**This bug is open.**
+
+## Known issue
+
+A late sample is not awaited in a window that it precedes only by coming early: by more than a fifth of its series' step, or than a third of the lateness. No test shows it yet.
+
 ## How it showed
 
 An outside test of 566b0a45 found it.
@@ -27,10 +37,10 @@ The gap should reach back to the last point plus the shortest recent step, less 
 
 Not looked for.
 
-## The fix
+## The fix, in part
 
-None yet.
+A gap reaches back by a fifth of the step, and by a third of the lateness at most, which is 5 s. The bound keeps a punctual series from ever waiting for a point that is not yet due. The gap ages as before.
 
 ## The test
 
-No test shows it yet.
+`TestAPointThatIsLateAndALittleEarlyIsAwaited`.

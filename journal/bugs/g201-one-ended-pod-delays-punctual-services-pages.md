@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: Lost pages
+
+Cause: Late samples in rules
+
+**This bug is open.**
+
+## Known issue
+
+While one series has a gap that waits for confirmation, some alerts about other series page up to 90 s later: those on a record of a record, on an aggregate of another group's records, or on `ALERTS`.
+
 ## How it showed
 
 An outside test of 566b0a45 found it.
@@ -31,10 +41,14 @@ That used to matter only in a hold. It now matters in health.
 
 Not looked for.
 
-## The fix
+## The fix, in part
 
-None yet.
+- A group with a `limit` has early passes while it waits for confirmation, up to the watermark. They stop if a result is over the limit.
+- The fix of [G206](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md) would have added every aggregate of the same group's records to the list. Such an alert now awaits only those gaps of its recorders that can reach it (`internal/rules/confirm_feeds.go`).
+
+The same was written for chains, and taken out again. A recorder that reads another may not write ahead at all, since it could not be finished after an edit (`outlastEdits`). That must change first.
+For a reader in another group, the recorder's lane would have to tell it which outputs it has kept back.
 
 ## The test
 
-`TestARecordThatWaitsForConfirmationDelaysNoOtherAlertOfItsGroup` is an expected failure.
+`TestAGapDelaysNoOtherAlertOfAGroupWithALimit` and `TestAnAlertThatWaitsForConfirmationDelaysNoOther`. `TestAGapDelaysNoOtherAlertOnAChainOfRecords` is an expected failure.

@@ -32,7 +32,7 @@ One run of these neighbours, each in its recorder's group, did not show it: `abs
 
 ## The fix
 
-A rule that reads a recorder of its own lane does not go by `InputsWritten`.
+A rule that reads a recorder of its own lane goes by `InputsWritten` only once that recorder has had its turn in the same pass, and then awaits the recorder's gaps as its own. A first fix only withheld `InputsWritten`, which delayed the sums of other hosts by 90 s.
 
 ## The test
 

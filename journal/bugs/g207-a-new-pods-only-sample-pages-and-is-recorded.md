@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+Cause: Late samples in rules
+
+**This bug is open.**
+
+## Known issue
+
+If a new series is cut off after its first sample, an aggregate goes by that sample for a minute, and may page or be recorded wrongly. No test shows it yet.
+
 ## How it showed
 
 An outside test of 566b0a45 found it.
@@ -24,7 +34,7 @@ Not looked for.
 
 ## The fix
 
-None yet.
+None yet. The nodes list only the series that have gaps, so the rule does not learn the others' step. The manual names the exception.
 
 ## The test
 

@@ -14,4 +14,10 @@
 
 The ruler's fake engine no longer takes 20 s to count the series of a rule whose own expression crashes its sandbox.
 
-A second reader has yet to check these.
+## The second reader's verdict
+
+- `HotService` has **a looser limit in a fault test**. It is narrow, and within the accepted price, but the plan also said that no fault test would get one.
+- `TestTheLastValueBeforeAGapStartsNoAlert` is stricter: no expression may page falsely, and each must page if the samples stay away.
+- The counts of queries allow more, which is the design's cost and no promise. They are exact.
+
+The reader did not judge the last three rows.
