@@ -288,8 +288,8 @@ func (e *EarlyPass) fedOutlookFor(r *Rule, isFed bool) (watermark.Outlook, bool)
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
 	// InputsWritten is of other lanes. A recorder of this one waits with its reader.
-	readsOwn := slices.ContainsFunc(r.reads, func(s selector) bool { return len(e.ownRecorders(s)) > 0 })
-	if e.InputsWritten != 0 && (isFed || !readsOwn) {
+	isOwn := func(s selector) bool { return len(e.ownRecorders(s)) > 0 }
+	if e.InputsWritten != 0 && (isFed || !slices.ContainsFunc(r.reads, isOwn)) {
 		o.Recorded = e.InputsWritten + e.Wait + 1
 		return o, true
 	}
