@@ -87,6 +87,8 @@ type influence struct {
 	partner bool
 	// survives are the moves of the selector's result that leave every alert standing.
 	survives moves
+	// alternative is the metric on the other side of an "or" of two selectors.
+	alternative string
 	// position is where the selector starts in the expression.
 	position int
 	// below says that the result is compared in such a way that a lower value may breach.
@@ -274,8 +276,13 @@ func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	case n.Op == parser.DIV && isAggregate(n.RHS): // A series that is lacking is so on both sides of a ratio.
 		left.below, right.below = false, false
 	}
+	first := len(a.influences)
 	a.walk(n.LHS, left)
+	second := len(a.influences)
 	a.walk(n.RHS, right)
+	if both := a.influences[first:]; n.Op == parser.LOR && len(both) == 2 && second == first+1 {
+		both[0].alternative, both[1].alternative = both[1].metric(), both[0].metric()
+	}
 }
 
 func isAggregate(expr parser.Expr) bool {

@@ -117,13 +117,14 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 }
 
 // vouchesForHost reports whether a selector's series can reach an output only if they are of its host, and a series of that host
-// in any selector of the same metric shows that it is not an awaited sender's. Another metric may come by another way.
+// of the same metric, or of its alternative, shows that it is not an awaited sender's. Any other metric may come by another way.
 func (w outputWatermarks) vouchesForHost(in influence, output model.Labels) bool {
 	for i, other := range w.influences {
+		isAlike := other.metric() != "" && (other.metric() == in.metric() || other.metric() == in.alternative)
 		sharesHost := func(label string) bool {
 			return len(output.Get(label)) > 0 && in.kept.has(label) && other.kept.has(label)
 		}
-		if len(w.vouched[i]) > 0 && in.metric() != "" && in.metric() == other.metric() && slices.ContainsFunc([]string{"host", "instance"}, sharesHost) && w.vouched[i][other.kept.project(output)] {
+		if len(w.vouched[i]) > 0 && isAlike && slices.ContainsFunc([]string{"host", "instance"}, sharesHost) && w.vouched[i][other.kept.project(output)] {
 			return true
 		}
 	}

@@ -31,7 +31,7 @@ Let a host's series in any selector of the rule vouch for that host in the other
 
 ## The fix
 
-A series that vouches for a host does so in every selector of the same metric that is matched by that host. A first fix let any metric vouch, and `TestOnlyAnotherSendersHostIsAbsentDuringAHold` then had a false page: one host's metrics may come by different senders. So `unless on (instance) maintenance` still waits, and rightly. No sender is awaited for a metric that only Tidemark writes.
+A series that vouches for a host does so in every selector of the same metric, or of the other side of an `or`, that is matched by that host. A first fix let any metric vouch, and `TestOnlyAnotherSendersHostIsAbsentDuringAHold` then had a false page: one host's metrics may come by different senders. So `unless on (instance) maintenance` still waits, and rightly. No sender is awaited for a metric that only Tidemark writes.
 
 ## The test
 
