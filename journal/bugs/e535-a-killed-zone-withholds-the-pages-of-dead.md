@@ -16,4 +16,4 @@ If one of the nodes is dark and the others have exited, the hosts are still awai
 
 ## The test
 
-`TestNodesThatHaveAllExitedAreNoCut`, and the killed zone of `TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead`. The run at full size has not been repeated.
+`TestNodesThatHaveAllExitedAreNoCut`, `TestAHostThatDiesWithAKilledZonePagesItself`, and the killed zone of `TestAZoneThatDiesWithItsHostsIsNoticedUntilItIsDeclaredDead`. The run at full size has not been repeated.

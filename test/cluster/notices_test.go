@@ -139,8 +139,8 @@ func TestTheGapOfARealSDKPagesNobodyAndItsDeathDoes(t *testing.T) {
 func TestHostsThatWereLostWithAZonePageOnceItIsDeclaredDead(t *testing.T) {
 	t.Parallel()
 	team := loseZone(t, 6, func(nodes []*localcluster.Node) {
-		nodes[2].Kill()
-		nodes[5].Kill()
+		nodes[2].Pause()
+		nodes[5].Pause()
 	})
 	team.requireWaitUntilDeclaredDead(t, "lost with 2 nodes")
 }
@@ -153,7 +153,20 @@ func TestHostsThatWereLostWithTheDarkOnlyNodeOfAZonePageOnceItIsDeclaredDead(t *
 
 func TestAHostThatDiesWithTheKilledOnlyNodeOfAZonePagesItself(t *testing.T) {
 	t.Parallel()
-	posts := loseZone(t, 3, func(nodes []*localcluster.Node) { nodes[2].Kill() }).await(t, `"alertname":"Gone"`)
+	requireOwnPageAfterKill(t, 3)
+}
+
+func TestAHostThatDiesWithAKilledZonePagesItself(t *testing.T) {
+	t.Parallel()
+	requireOwnPageAfterKill(t, 6)
+}
+
+func requireOwnPageAfterKill(t *testing.T, size int) {
+	posts := loseZone(t, size, func(nodes []*localcluster.Node) {
+		for i := 2; i < size; i += 3 {
+			nodes[i].Kill()
+		}
+	}).await(t, `"alertname":"Gone"`)
 	require.NotContains(t, posts, "may_fire")
 	require.NotContains(t, posts, "tidemark_given_up")
 }
