@@ -6,7 +6,7 @@ Area: Late data
 
 ## Known issue
 
-Short outages that keep coming hold a tenant's alerts without end. No test shows it yet.
+Short outages that keep coming hold a tenant's alerts without end.
 
 ## How it showed
 
@@ -31,3 +31,9 @@ Likely, from reading. `reachBack` (3 minutes) is meant to bound how far a run of
 - `beginning` (`internal/watermark/trouble.go`) gives an unread refusal the tenant's whole present ceiling.
 
 So spans and refusals can hand the first fault's ceiling to each other for good. That the sender has since caught up ends nothing. In the mixed run, `/admin/tenants/st1/watermark` had a span that began at 1799603318 and held at 1799602694, while its neighbours held 195 s before their starts.
+
+## The marked test
+
+`TestShortOutagesThatKeepComingHoldForThreeHorizonsAndTheirOwnTime` plays that history with refusals of requests that were read. The watermark falls 540 s behind and stays there, where about 400 are promised. That is three horizons, the shut time, and `reachBack` on top, which each span inherits through the refusals. A hold without end needs unread refusals too, and the test has none.
+
+No fix has been tried. To cut the inheritance would release a sender whose every retry has met an outage, so it needs the whole simulation behind it.
