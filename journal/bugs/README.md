@@ -729,14 +729,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [D330: a list of version 8 keeps a block that only a copy of the bucket has](d330-a-list-of-version-8-keeps-a-copys-block.md)
 - [D560: a recovery took the head of a fork's other side, and dropped its own unsealed points](d560-a-recovery-takes-the-head-of-a-fork.md)
 - [D561: a recovery replaced the last good copy of some points by a damaged block](d561-a-recovery-takes-a-damaged-block.md)
-- [E310: a restore undoes the settings that were made after `init --from`, and a live site pages **(open)**](e310-a-restore-undoes-settings-made-after-init.md)
-- [E311: a Datadog metric with more series than `max_query_series` cannot be exported **(open)**](e311-a-large-datadog-tenant-cannot-be-exported.md)
+- [E310: a restore undoes the settings that were made after `init --from`, and a live site pages](e310-a-restore-undoes-settings-made-after-init.md)
+- [E311: a Datadog metric with more series than `max_query_series` cannot be exported](e311-a-large-datadog-tenant-cannot-be-exported.md)
 - [E312: the restore steps of 0.4.0 now exit with 3, and misname Datadog's series **(open)**](e312-the-last-releases-restore-steps-misname-series.md)
-- [E313: an import that is run again passes over samples that were deleted meanwhile, and exits with 0 **(open)**](e313-an-import-resumes-over-deleted-samples.md)
+- [E313: an import that is run again passes over samples that were deleted meanwhile, and exits with 0](e313-an-import-resumes-over-deleted-samples.md)
 - [E316: a deletion just before finalizing is undone by the restore that the changelog asks for](e316-a-deletion-just-before-finalizing-comes-back.md)
 - [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss](e318-a-full-stop-keeps-a-future-acceptance.md)
 - [E319: a restore that takes a few minutes pages falsely on recorded series **(open)**](e319-a-slow-restore-pages-on-recorded-series.md)
-- [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0 **(open)**](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
+- [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
 - [E346: `rules test` fails tests that pass in promtool **(open)**](e346-rules-test-disagrees-with-promtool.md)
 - [E347: `apply` skips the check of external labels if the same folder sets them](e347-apply-skips-the-check-of-external-labels.md)
 - [E374: `tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it](e374-apply-does-not-set-a-value-that-equals-the-present-one.md)
@@ -744,20 +744,20 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E377: `apply` never settles for a budget with `values: {}`](e377-apply-never-settles.md)
 - [E379: "Get started" cannot be followed with a token that expires **(open)**](e379-get-started-fails-with-an-expiring-token.md)
 - [E383: `apply` changes the tenant before it finds a file's fault, and misreads some files](e383-apply-finds-a-files-fault-midway.md)
-- [E431: one block that is cut short fails other tenants' reads and late writes **(open)**](e431-a-short-object-fails-other-tenants-reads.md)
-- [E432: a block whose object in S3 is empty can never be given up **(open)**](e432-an-emptied-object-cannot-be-given-up.md)
-- [E434: giving up a lost block pages at once for the samples that are about to be restored **(open)**](e434-giving-up-a-block-pages-for-its-samples.md)
+- [E431: one block that is cut short fails other tenants' reads and late writes](e431-a-short-object-fails-other-tenants-reads.md)
+- [E432: a block whose object in S3 is empty can never be given up](e432-an-emptied-object-cannot-be-given-up.md)
+- [E434: giving up a lost block pages at once for the samples that are about to be restored](e434-giving-up-a-block-pages-for-its-samples.md)
 - [E504: one sender ends the wait for all after a restore **(open)**](e504-one-sender-ends-the-wait-for-all-after.md)
 - [E531: senders that come before a restore keep the wrong labels **(open)**](e531-senders-that-come-before-a-restore-keep-the.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
-- [G102: a retention rule that has been removed deletes samples that are written afterwards **(open)**](g102-a-removed-retention-rule-deletes-later-writes.md)
-- [G120: a series that is deleted with no range stays in a follower's listings **(open)**](g120-a-deleted-series-stays-listed-at-a-follower.md)
-- [G121: a long read of one series fetches from the bucket without end **(open)**](g121-a-long-read-fetches-from-the-bucket-without-end.md)
-- [G122: one query fills the disks with its cache, and stops all tenants' writes **(open)**](g122-a-query-fills-the-disks-and-stops-all-writes.md)
-- [G142: after an export and an import, a Datadog tag with several values no longer matches **(open)**](g142-an-import-forgets-tags-with-several-values.md)
+- [G102: a retention rule that has been removed deletes samples that are written afterwards](g102-a-removed-retention-rule-deletes-later-writes.md)
+- [G120: a series that is deleted with no range stays in a follower's listings](g120-a-deleted-series-stays-listed-at-a-follower.md)
+- [G121: a long read of one series fetches from the bucket without end](g121-a-long-read-fetches-from-the-bucket-without-end.md)
+- [G122: one query fills the disks with its cache, and stops all tenants' writes](g122-a-query-fills-the-disks-and-stops-all-writes.md)
+- [G142: after an export and an import, a Datadog tag with several values no longer matches](g142-an-import-forgets-tags-with-several-values.md)
 - [G146: filling a gap with `replay --record` leaves up to an interval of deltas out, for good **(open)**](g146-a-replay-leaves-deltas-out-at-a-seam.md)
-- [G147: an import merges the series of Thanos's blocks that differ only in a label which it leaves out **(open)**](g147-an-import-merges-thanos-blocks-whose-labels-it-drops.md)
+- [G147: an import merges the series of Thanos's blocks that differ only in a label which it leaves out](g147-an-import-merges-thanos-blocks-whose-labels-it-drops.md)
 - [G149: once retention is raised, `replay --record` records from expired samples, and exits with 0 **(open)**](g149-a-replay-records-from-expired-samples-once-retention-is-raised.md)
 - [G150: after a restore or an import, a record of deltas counts some twice, or leaves some out **(open)**](g150-a-moved-record-of-deltas-counts-twice.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
@@ -1101,7 +1101,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E373: a recording rule that is saved during a rejection hides it **(open)**](e373-a-newer-recording-rule-hides-a-rejection.md)
 - [E430: after a lost block is given up, hosts have their former tags in answers that are complete](e430-a-lost-change-of-host-tags-is-unmarked.md)
 - [E433: a remote read that a retention rule has cut short has no warning](e433-remote-read-hides-a-retention-rules-cut.md)
-- [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries **(open)**](e435-a-long-query-takes-a-busy-link-for-an-outage.md)
+- [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries](e435-a-long-query-takes-a-busy-link-for-an-outage.md)
 - [E437: a restore turns the marked answers over a lost block into short ones that are complete](e437-a-restore-drops-the-mark-of-a-lost-block.md)
 - [E438: one paused node briefly marks reads that name a tenant without samples **(open)**](e438-one-failed-node-marks-reads-that-name-a-new-tenant.md)
 - [E503: a cluster that is restored from a backup calls its answers complete for the time since](e503-a-restored-cluster-is-short-and-complete.md)
