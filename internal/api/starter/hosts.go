@@ -18,7 +18,9 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // These are the terms of the pack's alert HostDown, with which a test compares them.
@@ -26,6 +28,8 @@ const (
 	hostLabel   = "instance"
 	silentAfter = 90 * time.Second
 	memory      = "1d"
+	// forgottenAfter is less than a day by more than shutdownTime, since a retention of one day hides a host's mark before its last sample.
+	forgottenAfter = 23 * time.Hour
 	// retiredMetric has, for a host, the time up to which its samples no longer count as a sign that it should be running.
 	retiredMetric = model.UsagePrefix + "host_retired_timestamp_seconds"
 	retirements   = "last_over_time(" + retiredMetric + "[25h])"
@@ -97,6 +101,8 @@ type census struct {
 	tenant *tenant.Tenant
 	now    time.Time
 	result Hosts
+	// dead has the hosts whose silence can no longer be late data, retired or not.
+	dead map[string]bool
 }
 
 func (c *census) note(coverage query.Coverage) {
@@ -163,24 +169,53 @@ func (c *census) take(ctx context.Context) error {
 			lagging[name] = max(outlook.Tenant, min(cmp.Or(lagging[name], complete), s.Watermark))
 		}
 	}
+	unconfirmed, err := c.withYoungGaps(ctx, silent, &outlook)
+	c.dead = map[string]bool{}
 	for name, last := range seen {
-		c.result.Hosts = append(c.result.Hosts, Host{name, c.stateOf(last, retired[name], cmp.Or(lagging[name], complete)), last})
+		if last > retired[name] && float64(c.now.Unix())-last >= forgottenAfter.Seconds() {
+			continue
+		}
+		mark := cmp.Or(lagging[name], complete)
+		c.dead[name] = c.stateOf(last, 0, mark, unconfirmed[name]) == Dead
+		c.result.Hosts = append(c.result.Hosts, Host{name, c.stateOf(last, retired[name], mark, unconfirmed[name]), last})
 	}
-	return nil
+	return err
 }
 
 // stateOf calls a host dead only once its silence can no longer be late data, as a rule would.
-func (c *census) stateOf(lastSeen, retiredUntil float64, watermark int64) string {
+func (c *census) stateOf(lastSeen, retiredUntil float64, watermark int64, isUnconfirmed bool) string {
 	last := time.UnixMilli(int64(lastSeen * 1000))
-	switch silence := c.now.Sub(last); {
+	switch {
 	case lastSeen <= retiredUntil:
 		return Retired
-	case silence <= silentAfter:
+	case c.now.Sub(last) <= silentAfter:
 		return Alive
-	case c.result.Complete && silence > c.tenant.Settings.Confirm() && last.Add(silentAfter).UnixMilli() < watermark:
+	case c.result.Complete && !isUnconfirmed && last.Add(silentAfter).UnixMilli() < watermark:
 		return Dead
 	}
 	return Awaited
+}
+
+// withYoungGaps returns those of some silent hosts for which a rule would still wait.
+func (c *census) withYoungGaps(ctx context.Context, silent []string, o *watermark.Outlook) (map[string]bool, error) {
+	confirmation := rules.NewConfirmation(o, c.tenant.Settings.Confirm(), c.tenant.Settings.Lateness())
+	if len(silent) == 0 || confirmation.Span == 0 || o.Limit == 0 {
+		return nil, nil
+	}
+	due := watermark.Span{From: confirmation.Through + 1, To: c.now.UnixMilli()}
+	_, coverage, err := c.byHost(ctx, lastSeen(matchOf(silent), "1s"), query.Options{Raw: true, Outlook: watermark.AskForOverdue(due, 0)})
+	parts := map[string][]watermark.Gap{}
+	for _, s := range coverage.Lagging {
+		parts[string(s.Labels)] = append(parts[string(s.Labels)], s.Gaps...)
+	}
+	young := map[string]bool{}
+	for series, gaps := range parts {
+		// A host with one sample has no rhythm, and counts as silent since that.
+		if slices.ContainsFunc(watermark.JoinParts(gaps), func(g watermark.Gap) bool { return g.Due <= due.To }) {
+			young[string(model.Labels(series).Get(hostLabel))] = true
+		}
+	}
+	return young, err
 }
 
 // count takes a census, or answers with the reason why it can't. A tenant that does not exist has no hosts.
@@ -260,10 +295,10 @@ func (cfg Config) serveRetire(w http.ResponseWriter, r *http.Request, id string)
 		case !isKnown:
 			rest.Fail(w, http.StatusNotFound, "no host %q has been heard in the last day, so nothing was retired", name)
 			return
+		case !c.dead[name]: // It may still be running, even if it is silent or was retired before.
+			until = until.Add(shutdownTime)
 		case h.State == Retired:
 			continue
-		case h.State == Alive:
-			until = until.Add(shutdownTime)
 		}
 		marks = append(marks, model.Series{
 			Labels: model.FromStrings(model.MetricName, retiredMetric, hostLabel, name),
