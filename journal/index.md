@@ -164,6 +164,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A first page: "host is down" for a host that dies with its agent](a-first-page.md) | current |
 | 2027-01-10 | [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md) | current |
 | 2027-01-10 | [A source with a name is always awaited](a-name-is-believed.md) | current |
+| 2027-01-10 | [A storm of notifications needs few plans](a-pagers-storm.md) | current |
 | 2027-01-10 | [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md) | partly replaced |
 | 2027-01-10 | [What does a rule cost once its tenant has one partition?](a-rule-on-its-own-node.md) | current |
 | 2027-01-10 | [A server of our own for gRPC's port](a-server-for-grpc.md) | current |
@@ -173,7 +174,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [An import that exits with 0 has each point once](an-import-that-is-whole.md) | current |
 | 2027-01-10 | [How does a heartbeat stay small when every tenant is in trouble?](bounded-heartbeats.md) | current |
 | 2027-01-10 | [Comparing old points before the log](comparing-before-the-log.md) | current |
-| 2027-01-10 | [A gap is confirmed before it changes an alert](confirmation.md) | current |
+| 2027-01-10 | [A gap is confirmed before it changes an alert](confirmation.md) | partly replaced |
 | 2027-01-10 | [Copying beside the rounds, a slice at a time](copying-beside-the-rounds.md) | current |
 | 2027-01-10 | [Who may confirm a leap of the date?](each-source-confirms-a-leap.md) | current |
 | 2027-01-10 | [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md) | current |
@@ -183,6 +184,8 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [History is not active](history-is-not-active.md) | current |
 | 2027-01-10 | [Host tags are a join](host-tags-are-a-join.md) | current |
 | 2027-01-10 | [Huge pages that last](huge-pages-that-last.md) | current |
+| 2027-01-10 | [A late page that was muted throughout is kept from an outside Alertmanager](late-pages-that-were-muted.md) | current |
+| 2027-01-10 | [One host that is a minute late changes no page and no record](late-samples.md) | current |
 | 2027-01-10 | [A moved rule group says so](moved-rule-groups.md) | current |
 | 2027-01-10 | [How many partitions should a tenant have?](narrow-tenants.md) | current |
 | 2027-01-10 | [One pool for CI, filled by measured load](one-pool-for-ci.md) | current |
@@ -206,7 +209,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [What do real rules cost?](rules-that-keep-their-windows.md) | current |
 | 2027-01-10 | [A second writer is stored apart](second-writers-apart.md) | current |
 | 2027-01-10 | [Series budgets by label](series-budgets.md) | current |
-| 2027-01-10 | [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md) | current |
+| 2027-01-10 | [What may a recording rule write while a gap that it read is unconfirmed?](short-records.md) | partly replaced |
 | 2027-01-10 | [How does a series of a large metric find the one that it replaces?](siblings-by-their-times.md) | current |
 | 2027-01-10 | [When has a slow node missed a sender?](slow-handshakes.md) | current |
 | 2027-01-10 | [How long a notification may take](slow-receivers.md) | current |
@@ -215,6 +218,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [The cost of a request](the-cost-of-a-request.md) | current |
 | 2027-01-10 | [What becomes of the gaps that version 8 left in recorded series?](the-gaps-of-version-8.md) | current |
 | 2027-01-10 | [A lane for plain writes](the-lane.md) | current |
+| 2027-01-10 | [An oracle for mutes](the-oracle-of-mutes.md) | current |
 | 2027-01-10 | [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md) | undone |
 | 2027-01-10 | [Version 8 leaves the bucket's protocol](version-8-leaves-the-bucket.md) | current |
 | 2027-01-10 | [How does the work for held tenants give way on a full node?](waiting-gives-way.md) | current |

@@ -234,27 +234,27 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A68: a page took 298 s after a node was killed for 40 s](a68-a-page-took-298-s-after-a.md)
 - [A71: fresh seeds keep finding faults in two simulations](a71-fresh-seeds-keep-finding-faults-in-two.md)
 - [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
-- [E220: a short gap makes an error ratio, a quantile or an average page, without confirmation **(open)**](e220-a-short-gap-tips-a-ratio-or-quantile.md)
-- [E221: a late host's last value pages, if the alert also reads one series that is on time **(open)**](e221-an-outdated-last-value-pages.md)
-- [E223: any edit of a group lets what it recorded during a gap page **(open)**](e223-an-edit-lets-short-records-page.md)
-- [E224: a host that is retired, and stopped within ten minutes, pages all the same **(open)**](e224-a-retired-host-pages.md)
-- [E225: after a resharding, a healthy site's pages wait for as long as another site is silent **(open)**](e225-after-a-resharding-healthy-hosts-wait-for-a-silent-site.md)
-- [E226: the gap of a new pod, or of any series just after a resharding, is not confirmed **(open)**](e226-the-gap-of-a-new-or-moved-series-is-not-confirmed.md)
-- [E227: `tidemark hosts` calls a host dead while its gap is not yet confirmed **(open)**](e227-hosts-calls-a-late-host-dead.md)
-- [E228: with `retention_days=1`, each retired host pages a day later **(open)**](e228-a-retired-host-pages-a-day-later.md)
-- [E229: the gap of a series that is scraped every few minutes is not confirmed **(open)**](e229-the-gap-of-a-slow-series-is-not-confirmed.md)
-- [E230: `HostDown` does not page for a dead host while any other site is silent **(open)**](e230-hostdown-waits-for-another-sites-silence.md)
-- [E231: an alert on recorded series never fires once their raw inputs have expired **(open)**](e231-an-alert-on-records-is-lost-once-their-inputs-expire.md)
-- [E232: a recording rule that is moved, and moved back within an interval, has its series marked stale **(open)**](e232-a-move-that-is-undone-marks-records-stale.md)
-- [E250: one alert on a recorded metric takes its node far past `--memory`, and never pages **(open)**](e250-one-alert-on-records-takes-gigabytes.md)
-- [E251: an alert on a large recorded metric pages for samples that were only late **(open)**](e251-a-large-recorded-metric-pages-for-late-data.md)
-- [E252: a late sender pages at once if it has many series **(open)**](e252-a-late-sender-of-many-series-pages.md)
+- [E220: a short gap makes an error ratio, a quantile or an average page, without confirmation](e220-a-short-gap-tips-a-ratio-or-quantile.md)
+- [E221: a late host's last value pages, if the alert also reads one series that is on time](e221-an-outdated-last-value-pages.md)
+- [E223: any edit of a group lets what it recorded during a gap page](e223-an-edit-lets-short-records-page.md)
+- [E224: a host that is retired, and stopped within ten minutes, pages all the same](e224-a-retired-host-pages.md)
+- [E225: after a resharding, a healthy site's pages wait for as long as another site is silent](e225-after-a-resharding-healthy-hosts-wait-for-a-silent-site.md)
+- [E226: the gap of a new pod, or of any series just after a resharding, is not confirmed](e226-the-gap-of-a-new-or-moved-series-is-not-confirmed.md)
+- [E227: `tidemark hosts` calls a host dead while its gap is not yet confirmed](e227-hosts-calls-a-late-host-dead.md)
+- [E228: with `retention_days=1`, each retired host pages a day later](e228-a-retired-host-pages-a-day-later.md)
+- [E229: the gap of a series that is scraped every few minutes is not confirmed](e229-the-gap-of-a-slow-series-is-not-confirmed.md)
+- [E230: `HostDown` does not page for a dead host while any other site is silent](e230-hostdown-waits-for-another-sites-silence.md)
+- [E231: an alert on recorded series never fires once their raw inputs have expired](e231-an-alert-on-records-is-lost-once-their-inputs-expire.md)
+- [E232: a recording rule that is moved, and moved back within an interval, has its series marked stale](e232-a-move-that-is-undone-marks-records-stale.md)
+- [E250: one alert on a recorded metric takes its node far past `--memory`, and never pages](e250-one-alert-on-records-takes-gigabytes.md)
+- [E251: an alert on a large recorded metric pages for samples that were only late](e251-a-large-recorded-metric-pages-for-late-data.md)
+- [E252: a late sender pages at once if it has many series](e252-a-late-sender-of-many-series-pages.md)
 - [E317: for five minutes after a resharding, a node's failure delays the pages of punctual hosts **(open)**](e317-a-node-failure-after-a-resharding-delays-all-pages.md)
 - [E436: if a node and the bucket fail together, a long rule delays the pages of its whole group **(open)**](e436-a-rule-that-needs-the-bucket-delays-its-groups-pages.md)
-- [E500: a host that is a minute late makes an error ratio, an average and a quantile page **(open)**](e500-a-late-host-tips-ratios-and-averages.md)
-- [E501: a breach in samples that come a minute late never pages **(open)**](e501-a-breach-in-late-samples-never-pages.md)
-- [E502: what is recorded while a host is late stays wrong for good, and is called complete **(open)**](e502-short-records-stay-and-are-complete.md)
-- [E509: a failed evaluation of an alert is never made up **(open)**](e509-a-failed-evaluation-of-an-alert-is-never.md)
+- [E500: a host that is a minute late makes an error ratio, an average and a quantile page](e500-a-late-host-tips-ratios-and-averages.md)
+- [E501: a breach in samples that come a minute late never pages](e501-a-breach-in-late-samples-never-pages.md)
+- [E502: what is recorded while a host is late stays wrong for good, and is called complete](e502-short-records-stay-and-are-complete.md)
+- [E509: a failed evaluation of an alert is never made up](e509-a-failed-evaluation-of-an-alert-is-never.md)
 - [E510: a backlog's hold ends after ten quiet seconds **(open)**](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
 - [E511: a host that is late for longer than the confirmation pages **(open)**](e511-a-host-that-is-late-for-longer-than.md)
 - [E512: two hosts that die while their node is away pass for a site **(open)**](e512-two-hosts-that-die-while-their-node-is.md)
@@ -262,7 +262,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E518: a short record can still page **(open)**](e518-a-short-record-can-still-page.md)
 - [E519: hosts that share an instance pass for one **(open)**](e519-hosts-that-share-an-instance-pass-for-one.md)
 - [E535: a killed zone withholds the pages of dead hosts](e535-a-killed-zone-withholds-the-pages-of-dead.md)
-- [E540: an alert stays pending across a gap, and fires though the late samples broke its `for` **(open)**](e540-a-pending-alert-outlasts-a-late-dip.md)
+- [E540: an alert stays pending across a gap, and fires though the late samples broke its `for`](e540-a-pending-alert-outlasts-a-late-dip.md)
 - [E541: a host that dies as its node pauses is not paged **(open)**](e541-a-host-that-dies-as-its-node-pauses.md)
 - [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
 - [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
@@ -321,6 +321,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
 - [G105: short outages that keep coming hold a tenant's alerts without end **(open)**](g105-repeated-short-outages-hold-alerts-without-end.md)
 - [G148: the gap of a restore pages through averages, quantiles and differences with an offset **(open)**](g148-a-restores-gap-pages-through-averages-and-offsets.md)
+- [G200: half a second of jitter lets a late sample page falsely, and be misrecorded for good](g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)
+- [G201: one pod that ends without a stale marker delays the pages of other, punctual services](g201-one-ended-pod-delays-punctual-services-pages.md)
+- [G205: one named host that ends delays the aggregates and records of other hosts **(open)**](g205-an-ended-named-host-delays-aggregates.md)
+- [G206: an alert runs ahead of the waiting recorder in its own group, and pages falsely](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md)
+- [G207: a new pod that is cut off after its first sample makes an average page, and records wrong](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -434,29 +439,32 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A39: a recorder that moved to a slower group made `absent` page](a39-a-move-to-a-slower-group-paged-for-an-absence.md)
 - [A40: the usage series have a gap after an outage, so `absent` on them pages](a40-the-usage-series-have-a-gap-after.md)
 - [A46: a window that a recorder can never finish holds its readers **(open)**](a46-a-window-that-a-recorder-can-never.md)
-- [E222: an alert that was silenced throughout pages, if its end is waiting for confirmation **(open)**](e222-a-silenced-alert-pages-while-its-end-is-confirmed.md)
-- [E280: a silenced alert with `keep_firing_for` pages when another site is cut off **(open)**](e280-a-silenced-alert-that-is-kept-firing-pages.md)
-- [E281: a late breach never pages if only its beginning is known when it arrives in a later silence **(open)**](e281-a-late-page-is-lost-in-a-later-silence.md)
-- [E283: a group's offset shifts the silences of all its alerts, which loses pages and makes false ones **(open)**](e283-a-groups-offset-shifts-its-silences.md)
-- [E284: an alert that was inhibited throughout pages, if its start came late **(open)**](e284-an-inhibited-alert-outlives-its-inhibitor.md)
+- [E222: an alert that was silenced throughout pages, if its end is waiting for confirmation](e222-a-silenced-alert-pages-while-its-end-is-confirmed.md)
+- [E280: a silenced alert with `keep_firing_for` pages when another site is cut off](e280-a-silenced-alert-that-is-kept-firing-pages.md)
+- [E281: a late breach never pages if only its beginning is known when it arrives in a later silence](e281-a-late-page-is-lost-in-a-later-silence.md)
+- [E283: a group's offset shifts the silences of all its alerts, which loses pages and makes false ones](e283-a-groups-offset-shifts-its-silences.md)
+- [E284: an alert that was inhibited throughout pages, if its start came late](e284-an-inhibited-alert-outlives-its-inhibitor.md)
 - [E340: a receiver that takes over 15 s is never paged, or is paged without end](e340-a-slow-receiver-is-never-paged-or-paged-without-end.md)
 - [E341: templates override each other by their files' names, so a page goes to the wrong people](e341-templates-override-by-their-names-not-their-order.md)
 - [E342: `apply` leaves out the templates that `alertmanager.yml` names, and nobody is paged](e342-apply-leaves-out-templates-that-the-pager-names.md)
 - [E343: a shortened page loses the annotation that was its address](e343-a-shortened-page-loses-its-address.md)
-- [E344: a dead man's switch is fed for six hours after Tidemark has died **(open)**](e344-a-heartbeat-alert-outlives-tidemark-by-six-hours.md)
-- [E345: a second post of an alert cuts it short, so it resolves and pages again **(open)**](e345-a-second-post-cuts-an-alert-short.md)
+- [E344: a dead man's switch is fed for six hours after Tidemark has died](e344-a-heartbeat-alert-outlives-tidemark-by-six-hours.md)
+- [E345: a second post of an alert cuts it short, so it resolves and pages again](e345-a-second-post-cuts-an-alert-short.md)
 - [E348: renaming a rule file resolves its firing alerts, and then pages for them again **(open)**](e348-renaming-a-rule-file-resolves-its-alerts-and-pages-again.md)
-- [E384: a later tenant of a name is paged with the deleted tenant's alert, and sees its labels **(open)**](e384-a-later-tenant-is-paged-for-the-deleted-one.md)
+- [E384: a later tenant of a name is paged with the deleted tenant's alert, and sees its labels](e384-a-later-tenant-is-paged-for-the-deleted-one.md)
 - [E400: a mail server that takes over 15 s is never paged, or gets the page again and again](e400-a-slow-receiver-is-never-paged.md)
 - [E401: one lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour](e401-a-dead-http2-connection-stops-all-pages.md)
 - [E402: one tenant's incident swallows another's page at Opsgenie or PagerDuty, and then closes it](e402-one-tenant-closes-anothers-incident.md)
 - [E403: one lost connection stops a standby for a quarter of an hour, though the first cluster answers](e403-a-dead-http2-connection-stops-a-standby.md)
 - [E404: one unanswered request to STS cuts a node off from its bucket](e404-one-lost-answer-for-credentials-ends-the-bucket.md)
 - [E407: one lost connection of a probe holds the watermark for four minutes, while every write succeeds](e407-a-dead-http2-probe-holds-all-tenants.md)
-- [E513: pages are given up after an hour without their receiver **(open)**](e513-pages-are-given-up-after-an-hour-without.md)
+- [E513: pages are given up after an hour without their receiver](e513-pages-are-given-up-after-an-hour-without.md)
 - [E529: four rare ways to lose a page **(open)**](e529-four-rare-ways-to-lose-a-page.md)
 - [F1111: a tenant could be put to rest by a job that had been dropped](f1111-resting-by-a-dropped-job.md)
 - [F1112: a replay recorded windows whose data had yet to come](f1112-a-replay-ahead-of-the-ruler.md)
+- [G202: receivers that hang kept a healthy receiver's pages back for minutes](g202-hanging-receivers-delay-a-healthy-ones-pages.md)
+- [G203: two layouts of templates still paged other people than Alertmanager does](g203-templates-still-load-in-another-order.md)
+- [G204: a receiver that had been mended still waited for the attempt that hung](g204-a-mended-receiver-waits-for-the-hanging-attempt.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
 - [N5: alerts that shared a group paged as firing after they had resolved](n5-alerts-that-shared-a-group-page-again.md)
 - [N6: after a change of `external_labels`, firing alerts stayed firing for a week](n6-external-labels-keep-alerts-firing.md)
@@ -552,7 +560,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U902: an alert on a range of records paged for a gap that had been filled](u902-a-range-of-records-pages-for-a-filled-gap.md)
 - [U1501: a late page that is over is sent, though it was muted throughout **(open)**](u1501-a-late-page-that-was-muted-throughout.md)
 - [U1502: an alert pages while the rule that would inhibit it catches up **(open)**](u1502-an-inhibitor-whose-rule-is-behind.md)
-- [U1503: the early spells of an alert that flapped through a long hold are passed over **(open)**](u1503-early-spells-of-a-flapping-alert.md)
+- [U1503: the early spells of an alert that flapped through a long hold are passed over](u1503-early-spells-of-a-flapping-alert.md)
 - [U1504: a long hold after a correction of the date skips windows](u1504-a-hold-after-a-correction-skips-windows.md)
 - [V951: `changes` of a recorded count paged for a gap that was filled](v951-changes-of-a-count-paged-for-a-gap.md)
 - [V1000: a resolved page was repeated as firing](v1000-a-resolved-page-was-repeated-as-firing.md)

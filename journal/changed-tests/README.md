@@ -16,6 +16,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A node without a majority tells the operator](a-node-without-a-majority.md)
 - [The test of a half that is partly late](a-partly-late-half.md)
 - [The benchmark's check of a quantile that ties](a-quantile-that-ties.md)
+- [The pager's tests of a long failure, of keys and of templates](a-receiver-that-is-down-for-hours.md)
 - [A renaming that cannot be noted](a-renaming-that-cannot-be-noted.md)
 - [A replay over stale markers](a-replay-over-stale-markers.md)
 - [A seed and its replay, side by side](a-replay-side-by-side.md)
@@ -25,6 +26,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A silence that starts within a step of the clocks](a-silence-within-a-step.md)
 - [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
 - [A slow node, and one that is only busy](a-slow-node-and-a-busy-one.md)
+- [The tests that let a gap pass](a-sum-waits-for-a-members-gap.md)
 - [A summary in place of an equal share of alert state](a-summary-in-place-of-an-equal-share.md)
 - [A takeover's marks, waits and deletions](a-takeovers-marks-waits-and-deletions.md)
 - [An oracle that dropped a team's equal limit](a-teams-equal-limit.md)
@@ -64,6 +66,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Ports of a name that may be a gateway's](ports-of-an-unknown-name.md)
 - [The count of queries for an alert that no late point can undo](queries-of-the-complete-series.md)
 - [What a restore does to records after a recovery](records-after-a-recovery.md)
+- [Reports of pages that were cut short](reports-of-pages-that-were-cut-short.md)
 - [Rescues of blocks with second values](rescues-of-blocks-with-second-values.md)
 - [The tests in which a restore undid an edit](restores-keep-edits.md)
 - [Tests of restores that have no gap](restores-that-have-no-gap.md)
