@@ -38,3 +38,5 @@ From cluster version 12, a restore into another cluster marks the span from a la
 ## What it costs
 
 One more step in a restore. Backfill that the old cluster took after the backup, with older timestamps, is outside the span, as it is for a standby.
+
+An outside test of the fix found four holes, G244 to G247. The mark shares its record with the wait for the senders, and that is the cause of three. The two that are open need a record of its own, with the backup's watermarks, which also covers names that have no tenant.

@@ -187,7 +187,8 @@ func TestAnIncrementalBackupCopiesOnlyNewBlocks(t *testing.T) {
 	require.NoError(t, os.RemoveAll(root+"/one"))
 	require.NoError(t, os.Rename(root+"/away", root+"/one"))
 	shell{node: fresh}.run(t, "restore --no-gap "+root+"/three", 0)
-	acceptLoss(t, []*localcluster.Node{fresh}) // The first try has marked its answers.
+	requireMarked(t, fresh, f.tenant, "cpu.load[10d]") // The first try has left points out.
+	acceptLoss(t, []*localcluster.Node{fresh})
 	f.check(t, fresh)
 
 	require.NoError(t, os.RemoveAll(root+"/one"))

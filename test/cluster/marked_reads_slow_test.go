@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -155,4 +156,21 @@ func TestUsageIsNotCompleteWhileANodeCannotReport(t *testing.T) {
 			require.Regexp(t, `"points":10,.*"complete":true`, m.call("GET", path, "").body, path)
 		})
 	}
+}
+
+func TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "G247", "an empty answer calls itself complete") {
+		return
+	}
+	from, to, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
+	writeHosts(t, from, "a", "m", 10, time.Now())
+	shell{node: from}.run(t, "backup "+place, 0)
+	writeHosts(t, from, "newer", "m", 10, time.Now())
+	shell{node: to}.run(t, "restore "+place, 0)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("GET", to.URL+"/admin/tenants", "").status)
+	})
+	_, complete, _ := countOnce(to, "newer", "m[1h]")
+	require.False(t, complete, "an empty answer calls itself complete")
 }

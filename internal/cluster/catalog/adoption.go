@@ -43,8 +43,12 @@ func (s *state) adoptSenders(c AdoptSenders) {
 		}
 	})
 	s.noteAwaiting(c.Mark, func(a *tenant.Awaiting) {
-		if a.Since == 0 {
-			a.MissingFrom, a.Since, a.Released = min(c.MissingFrom, c.At), c.At, c.At
+		// A newer backup fills the gap of an older one, and has its own. The same backup again changes nothing.
+		if from := min(c.MissingFrom, c.At); a.Since == 0 || (from > a.MissingFrom && (!a.Promoted || from > a.Since)) {
+			isAwaited := a.Since != 0 && a.Back == 0 && a.Released == 0
+			if *a = (tenant.Awaiting{MissingFrom: from, Since: c.At}); !isAwaited {
+				a.Released = c.At
+			}
 		}
 		a.Marked = !c.NoGap
 	})

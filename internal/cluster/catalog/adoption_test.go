@@ -72,6 +72,23 @@ func TestNoTokenIsAdoptedForATenantThatHasBeenDeletedMeanwhile(t *testing.T) {
 	require.Empty(t, s.Tokens)
 }
 
+func TestEachNewerBackupHasAGapOfItsOwnWhichAStandbyIsToldOf(t *testing.T) {
+	s := testState(t, configure("a", `{}`))
+	restore := func(began, at int64) tenant.Loss {
+		require.NoError(t, s.apply(Change{AdoptSenders: &AdoptSenders{Mark: []string{"a"}, MissingFrom: began, At: at}}))
+		gap, ok := s.tenants["a"].GapSinceBackup()
+		require.True(t, ok)
+		require.Equal(t, gap.At, lostAt(s.tenants["a"]))
+		return gap
+	}
+	first := restore(100_000, 200_000)
+	require.NoError(t, s.apply(Change{EndAwaiting: &EndAwaiting{Tenants: []string{"a"}, At: 210_000}}))
+	require.Equal(t, first.At, restore(100_000, 900_000).At, "an acceptance outlasts a second run")
+	second := restore(800_000, 950_000)
+	require.EqualValues(t, 950_000, second.At)
+	require.True(t, first.From < second.From && second.From < 800_000 && second.To > 950_000, second)
+}
+
 // Each change is as large as a restore or an intake makes it, in a catalog of 30,000 tenants with a token each.
 func BenchmarkReturningSenders(b *testing.B) {
 	c, err := New(Config{}, InitialSnapshot(testInitialCluster()))

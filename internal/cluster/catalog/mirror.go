@@ -79,10 +79,14 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 
 // lostAt returns the time of the latest loss of a tenant's that the catalog knows of.
 func lostAt(t *tenant.Tenant) int64 {
-	if t.IsMended(t.LatestLoss()) {
-		return t.Region.LostAt
+	at := t.Region.LostAt
+	if gap, ok := t.GapSinceBackup(); ok {
+		at = max(at, gap.At)
 	}
-	return max(t.LatestLoss(), t.Region.LostAt)
+	if t.IsMended(t.LatestLoss()) {
+		return at
+	}
+	return max(t.LatestLoss(), at)
 }
 
 // Common returns that of this catalog.
