@@ -2,13 +2,11 @@
 
 Area: Rules and the pager
 
-Fix: none
-
 Harm: Wrong answers
 
 Cause: Wrong clocks
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -41,3 +39,9 @@ Second reader, 2027-01-10. **The verdict stands.** The two histories of the firs
 Prometheus keeps what has the later date as well. A real Prometheus 3.16.0 took a point 9 minutes ahead, and then refused that series' current point as out of order. I did not step its clock under its rules.
 
 An operator who knows which date was wrong can delete those records and replay the rules.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+The span could be evaluated again when the clock passes it once more, and a rule's new value could replace its own. Records would then agree with the stored samples in both histories, but that needs a new kind of log entry. The cheaper way is to mark the answers that read records from a span that was rewound. It costs nothing in good health, and should come first.

@@ -2,13 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
 Harm: Wrong answers
 
 Cause: Series that have ended
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -38,3 +36,9 @@ An exact listing must read a point of each series that it names, which has not b
 Second reader, 2027-01-10. **The verdict stands,** for listings, as Prometheus's own behaviour. A real Prometheus 3.16.0 was given a series with one point 30 minutes old and one current. For the range from 20 to 10 minutes ago, a query found no point, and both `/api/v1/series` and the values of `__name__` named it.
 
 There are no two histories here: reading a point of each series would give an exact list, at the cost of a query. But this is Prometheus's API, whose listings go by chunks. A query such as `count_over_time` gives the exact answer.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+The verdict itself admits that there are no two histories. `/api/v1/series` could read a sample of each series whose chunk only straddles the range, as the promise Q6 demands. Listings of narrow ranges in the past would be slower. The lists of labels may stay as they are.

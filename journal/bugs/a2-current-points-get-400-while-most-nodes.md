@@ -2,13 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
 Harm: Lost data
 
 Cause: Wrong clocks
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -43,3 +41,9 @@ An outside test of the fixes to the clocks read the two histories. Agreed for a 
 Second reader, 2027-01-10. **The verdict stands.** It is a clear refusal, nothing is acknowledged, and it is Prometheus's own. A real Prometheus 3.16.0 answered 204 to a point 9 minutes ahead of its clock, and 400, "timestamp is too far in the future", to one 11 minutes ahead. It has no vote that could save the point.
 
 A 503 for every such point would be right for slow nodes, but stops a relay's queue for good in the twin. More right senders behind one address are no proof either: a relay with several queues and several fast agents sends the same.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+A node could keep the refused samples in a bounded side store, and still answer 400. It would store them if the date were later corrected to cover them, and no relay would be stopped. That costs a new format, and some disk for each fast sender. We do not plan it, since nothing was acknowledged and most clocks must be ten minutes slow.

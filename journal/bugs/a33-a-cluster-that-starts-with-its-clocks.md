@@ -2,13 +2,11 @@
 
 Area: Rules and the pager
 
-Fix: none
-
 Harm: False pages
 
 Cause: Wrong clocks
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -58,3 +56,9 @@ Second reader, 2027-01-10. **The verdict stands** for [the twins](../each-source
 I tried a new tenant's rules going by its senders' time, as after a leap. That is right for fast nodes. But an exporter whose points are always ten minutes old would then have every page ten minutes later, and a rule about that very lag would never fire. For silent senders, any longer wait is that of a dead host's page after a true stop.
 
 The skipped windows had a fix, which is [U1504](u1504-a-hold-after-a-correction-skips-windows.md).
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+Senders that all trail by the same time are late data, whichever clock is wrong. Rules could go by their time, as after a leap, and a notice could say so. Senders that stay silent after a leap could count as a silent source. A sender that is always ten minutes behind would then get its pages ten minutes later, where today it gets false ones. The verdict took a later page for a wrong one, but a fault may cost time.

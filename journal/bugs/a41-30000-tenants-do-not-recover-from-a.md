@@ -2,6 +2,10 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Lost pages
+
+Cause: Overload and stalls
+
 **This bug is open.**
 
 ## Known issue

@@ -2,6 +2,10 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Crashes and hangs
+
+Cause: Overload and stalls
+
 **A part of this bug is open.** It was one of our known limits, and a review of those listed it as a bug. No input is known that sets it off.
 
 ## Known issue

@@ -2,6 +2,10 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Crashes and hangs
+
+Cause: Overload and stalls
+
 **This bug is open.**
 
 ## Known issue

@@ -2,6 +2,10 @@
 
 Area: Rules and the pager
 
+Harm: Crashes and hangs
+
+Cause: Gaps and waits in rules
+
 **This bug is open** in part.
 
 ## Known issue

@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
-Harm: Lost data
-
-Cause: Input that is not stored
-
 A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
@@ -50,3 +44,9 @@ Second reader, 2027-01-10. **The verdict stands,** for strings and invalid exemp
 A string has no value that PromQL could return, so there is no right answer to store. A request with nothing else gets 400. One with numbers too has one status for both: 400 would tell Telegraf that every flush of its stock inputs has failed, though all their points are stored.
 
 `TestAStringThatIsAcknowledgedIsStored` in `test/cluster` is marked as expected to fail.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+There are no two histories, so this is a choice. Such requests could be refused for tenants that ask, which fails each flush of Telegraf. Or a string could be stored as a label of a gauge, which makes a series of each value. We plan neither. No sample is lost, so the bug no longer counts as lost data.

@@ -2,13 +2,11 @@
 
 Area: Tenants, strangers and overload
 
-Fix: none
-
 Harm: Access
 
 Cause: No admin token
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -45,3 +43,9 @@ Commit 80860169 has an insecure node with `--external-url` refuse a browser unde
 Second reader, 2027-01-10. **The verdict stands.** Without a token everybody is an administrator, so the header passes nothing that its sender could not lift at `/admin`. A real Prometheus 3.16.0 without authentication answered a query with `Host: other.example`, as an insecure node does.
 
 `--external-url` is no evidence against another name, as the check that was taken back showed. The refusal exists already: a node beyond loopback does not start without credentials unless it is given `--insecure`.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict in part. What follows is not built.
+
+The argument holds for the header. For rebinding it is about compatibility, and proves nothing. `RefuseRebinding` could apply under `--insecure` too, with a flag for further names. It already spares senders' writes, and its 403 says what to do. An insecure cluster with a second name would need that flag.

@@ -2,6 +2,10 @@
 
 Area: Late data
 
+Harm: Lost pages
+
+Cause: Hosts and sites
+
 **This bug is open.**
 
 ## Known issue

@@ -2,6 +2,10 @@
 
 Area: Late data
 
+Harm: Crashes and hangs
+
+Cause: Gaps and waits in rules
+
 **This bug is open.**
 
 ## Known issue

@@ -2,13 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
 Harm: Wrong answers
 
 Cause: Retries
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). A review of the documents of 1a1dfa2e found it among our limits.
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
@@ -38,3 +36,9 @@ A later outside test read it again. Agreed, for a resource that is repeated to t
 Second reader, 2027-01-10. **The verdict stands.** The request is all that arrives, and it is the same in both histories. A refusal would drop the ordinary export of every StatsD receiver with two equal clients, which is counted right today. A warning would be on all those right answers for ever, and would not make the wrong count right.
 
 Where a resource names one process, it counts once, now also by `host.id` or `container.id` ([T1427](t1427-a-pid-with-a-host-id-counted-twice.md)).
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict in part. What follows is not built.
+
+The argument holds for the count, which would stay wrong. But the node sees the doubt: one resource twice, to the byte. It could give the warning that [Y9](y9-deltas-of-one-series.md) has. With the manual's `ignore_host`, StatsD sends no such request, so only a StatsD receiver without that setting would have a standing warning.

@@ -2,13 +2,11 @@
 
 Area: Queries, the UI and the commands
 
-Fix: none
-
 Harm: Wrong answers
 
 Cause: Retries
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). A review of the documents of 1a1dfa2e found it among our limits.
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
@@ -36,3 +34,9 @@ A later outside test read it again. Agreed, for the whole bug, by reading. A ret
 ## Whether it has a fix
 
 Second reader, 2027-01-10. **The verdict stands.** The bytes, the address and the delay can all be the same. The only refusal is that of every line without a timestamp, which line protocol allows and the manual accepts. The promise that a retry is stored once is about a series and a timestamp, and such a line has none.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict in part. What follows is not built.
+
+The argument holds for a lost answer, and not for a 503. After its own 503, a node could remember the request's hash and time for a retry horizon, and give a repeat that time. The first was never acknowledged, so one sample is right. An equal new line would be dated early. Or such lines could be refused, which breaks simple clients. We plan neither, since the promise about retries needs a timestamp.

@@ -2,13 +2,11 @@
 
 Area: Joining, replacing and recovering
 
-Fix: none
-
 Harm: Wrong answers
 
 Cause: Recovery and standbys
 
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 
 ## Known issue
 
@@ -16,7 +14,7 @@ A recovery brings back deleted samples and exemplars that no survivor or bucket 
 
 ## As it was closed
 
-**What is left of this bug is a limit,** as the last section argues.
+What is left of this bug was taken for a limit, as the sections below argue.
 
 ## How it showed
 
@@ -99,3 +97,9 @@ So does a cluster that finds a later catalog in its bucket, also if that differs
 Second reader, 2027-01-10. **The verdict stands,** for deletions. No disk that is left knows of them, so only their author does. The answers are marked until the operator accepts the loss, and `recover` says to repeat them.
 
 Tokens have the fix that the earlier reader asked for. A revoked token can still write until it is revoked again, since refusing that would lose the points of every honest sender in the first history.
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+A deletion could get 503 until every replica, or the bucket, has it. Nothing promises that deletions succeed while a node is down. Without a bucket, none would then succeed until a dead node is back or removed. We do not plan it, since the bug takes a lost majority, and answers are marked until the loss is accepted.

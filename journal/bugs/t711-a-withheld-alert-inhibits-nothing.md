@@ -2,13 +2,7 @@
 
 Area: Rules and the pager
 
-Fix: none
-
-Harm: False pages
-
-Cause: Late notifications
-
-**This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix). The outside test that found [T312](t312-inhibition-loses-late-pages.md) saw it once.
+**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). The outside test that found [T312](t312-inhibition-loses-late-pages.md) saw it once.
 
 ## Known issue
 
@@ -42,3 +36,9 @@ An outside test of the fixes to teams' controls read the two histories. Agreed w
 Second reader, 2027-01-10. **The verdict stands** while the source's points are missing. Only waiting tells the histories apart, and the second may never end, so the true warning would be hours late because of data that it does not read.
 
 The time just after a cut has a fix, and is now [U1502](u1502-an-inhibitor-whose-rule-is-behind.md).
+
+## A way to fix it
+
+An outside review of f5a61808 overturned that verdict. What follows is not built.
+
+The warning could be held for `confirm_seconds` if an awaited series could give a source with its `equal` labels. That would end the bug for short cuts, and make true warnings up to 105 s late in a cut. We do not plan it. The page is true, so the bug no longer counts as a false page.

@@ -2,6 +2,10 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Crashes and hangs
+
+Cause: Overload and stalls
+
 **This bug is open.** It breaks L6. No point is lost. It was found by reading the fix of [T290](t290-a-burst-overfills-a-follower.md).
 
 ## Known issue

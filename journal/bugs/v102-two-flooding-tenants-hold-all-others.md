@@ -2,6 +2,10 @@
 
 Area: Late data
 
+Harm: Crashes and hangs
+
+Cause: Overload and stalls
+
 **This bug is open.**
 
 ## Known issue

@@ -2,6 +2,10 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Crashes and hangs
+
+Cause: Overload and stalls
+
 **This bug is open** for floods that keep a handshake waiting for seconds. That takes more at once than the node signs in a second.
 
 ## Known issue

@@ -16,30 +16,20 @@ var harms = []string{"Lost data", "Wrong answers", "False pages", "Lost pages", 
 type cause struct{ name, summary string }
 
 // causes are the README's lines about harmful bugs. A page names one in a line "Cause: ...".
-// A summary must be true of every bug that names the cause.
+// A summary must be true of every bug that names the cause. Keep them to about twelve, so that they fit one screen.
 var causes = []cause{
 	{"Senders that fail unseen", "A late sender is taken for dead if Tidemark has no sign of its failure, or stops waiting too soon."},
-	{"Late samples in rules", "A rule can misjudge a gap, a late sample, or a series that has moved or ended."},
-	{"Hosts and sites", "Tidemark infers them from labels and addresses. A cut-off site can page, and a lone host's death can page two hours late."},
-	{"Late notifications", "An alert that waited for data can be wrongly muted, unmuted, dropped or resolved, mostly at an outside Alertmanager."},
-	{"Samples that an SDK dropped", "The gap that an OpenTelemetry SDK leaves in an outage can page, or turn a true page into a report."},
-	{"Delivery of pages", "A page can be wrongly muted, repeated, misrouted or given up on its way to a receiver."},
-	{"A pager that is down or full", "It cannot send a tenant's alerts."},
+	{"Hosts and sites", "Tidemark infers them from labels and addresses. A cut-off site can page, and hosts that have stopped can hold pages for two hours."},
+	{"Gaps and waits in rules", "A rule can misjudge a gap, a late sample or a series that has moved, give other results when it catches up, or wait without end."},
+	{"Delivery of pages", "An alert can be wrongly muted, unmuted, resolved, repeated or dropped on its way to a receiver, mostly if it is late or the pager is down or full."},
 	{"HA pairs", "Answers and alerts can differ from those of either Prometheus replica."},
-	{"Unmarked answers", "Some ways of reading can be short or wrong, and still say that they are complete."},
-	{"Guesses at intake", "A guess about a sender, a host's tags or a budget can refuse, drop or mislabel samples."},
-	{"Resharding", "It can refuse running series, or count them twice."},
-	{"Retries", "A retry cannot always be told from new data, for deltas and for Influx lines without timestamps."},
-	{"Wrong clocks", "A wrong date on most nodes, or at a client, can reject samples and misdate rules and silences."},
-	{"Old disks and copied buckets", "A rolled-back machine, or a copy of the bucket at the same address, can pass for the real one."},
-	{"Recovery and standbys", "Following, a promotion or a recovery can lose samples, changes, alert state or marks, or overload a node."},
-	{"Input that is not stored", "Some values are skipped or rounded, and a bad or large request can be refused whole."},
-	{"Series that have ended", "They can still show in a listing or a sum."},
-	{"Tools", "A restore, an import or `apply` can succeed with a part undone, or page falsely."},
-	{"The UI", "It can show an old or wrong figure, or lose an edit."},
-	{"Work without a bound", "Some work has no budget of memory or no deadline, and can stop a node or a tenant."},
-	{"Rights", "A right can outlast its end, or give more than its holder has."},
-	{"No admin token", "Whoever reaches a node can then bypass limits."},
+	{"Samples on their way in", "A retry, a second sender, a host's tags or a changed setting can be misjudged. Samples are then refused, dropped, doubled, mixed or awaited. Some values are rounded."},
+	{"Unmarked answers", "Some answers and listings can be short or wrong, and still say that they are complete."},
+	{"Wrong clocks", "A wrong date on most nodes, or at a client, can reject or expire samples, and misdate rules and silences."},
+	{"Old disks and recoveries", "A rolled-back machine or a copied bucket can pass for the real one. A recovery or a standby can lose samples, changes, alert state or marks."},
+	{"Overload and stalls", "A node can pass its memory, and writes, alerts or a node's return can stall until the load falls or an operator acts."},
+	{"Tools and the UI", "A restore, an import, a replay or the UI can leave something out, store a wrong value, lose an edit or cause a false page."},
+	{"Rights", "A right can outlast its end, or give more than its holder has. Without an admin token, whoever reaches a node can bypass limits."},
 }
 
 // harmAndCause reads a bug's two lines, and fails unless the page has both or neither.
