@@ -4,7 +4,7 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-Cause: Series that have ended
+Cause: Unmarked answers
 
 **This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 

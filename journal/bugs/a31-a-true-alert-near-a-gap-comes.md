@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: Samples that an SDK dropped
+Cause: Gaps and waits in rules
 
 **This bug is open** in part.
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: A pager that is down or full
+Cause: Delivery of pages
 
 **This bug is open.**
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: A pager that is down or full
+Cause: Delivery of pages
 
 **This bug is open** for a full pager. A rule beyond its share of alert state now sends a summary.
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: False pages
 
-Cause: Recovery and standbys
+Cause: Old disks and recoveries
 
 **This bug is open.**
 

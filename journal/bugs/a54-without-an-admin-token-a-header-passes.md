@@ -4,7 +4,7 @@ Area: Tenants, strangers and overload
 
 Harm: Access
 
-Cause: No admin token
+Cause: Rights
 
 **This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 

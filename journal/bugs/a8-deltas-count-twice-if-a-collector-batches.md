@@ -4,7 +4,7 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-Cause: Retries
+Cause: Samples on their way in
 
 **This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). A review of the documents of 1a1dfa2e found it among our limits.
 

@@ -4,7 +4,7 @@ Area: Tenants, strangers and overload
 
 Harm: Lost data
 
-Cause: Old disks and copied buckets
+Cause: Old disks and recoveries
 
 **This bug is open.**
 

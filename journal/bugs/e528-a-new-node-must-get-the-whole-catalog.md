@@ -4,7 +4,7 @@ Area: Tenants, strangers and overload
 
 Harm: Crashes and hangs
 
-Cause: Work without a bound
+Cause: Overload and stalls
 
 **This bug is open.**
 

@@ -4,7 +4,7 @@ Area: Queries, the UI and the commands
 
 Harm: Wrong answers
 
-Cause: Late samples in rules
+Cause: Gaps and waits in rules
 
 **This bug is open.**
 

@@ -4,7 +4,7 @@ Area: Queries, the UI and the commands
 
 Harm: Lost data
 
-Cause: The UI
+Cause: Tools and the UI
 
 **This bug is open.**
 

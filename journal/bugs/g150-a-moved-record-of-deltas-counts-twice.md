@@ -4,7 +4,7 @@ Area: Storage, backups and imports
 
 Harm: Wrong answers
 
-Cause: Tools
+Cause: Tools and the UI
 
 **This bug is open.**
 

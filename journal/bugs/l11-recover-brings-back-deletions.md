@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 Harm: Wrong answers
 
-Cause: Recovery and standbys
+Cause: Old disks and recoveries
 
 **This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This bug is open** only at the start of a silence that is made for the present. Planned silences, time intervals and the ends of all mutes go by the time of the data.
 

@@ -4,7 +4,7 @@ Area: Late data
 
 Harm: False pages
 
-Cause: Samples that an SDK dropped
+Cause: Gaps and waits in rules
 
 **This bug is open** in part.
 

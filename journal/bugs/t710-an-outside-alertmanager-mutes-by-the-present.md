@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: False pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This bug is open,** for what [keeping such pages back](../late-pages-that-were-muted.md) leaves. It is what is left of [T313](t313-a-later-silence-swallows-a-late-page.md), and the comparison of histories with and without cuts showed it.
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This bug is open,** though a page that only some routes mute is now sent again. It is the part of [T313](t313-a-later-silence-swallows-a-late-page.md) whose fix was undone for [T800](t800-a-muted-route-blocks-the-next-page.md) and [T801](t801-a-page-left-firing-inhibits-live-alerts.md).
 

@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: False pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This bug is open.** It is the part of [T711](t711-a-withheld-alert-inhibits-nothing.md) that has a fix.
 

@@ -6,7 +6,7 @@ Fix: none
 
 Harm: Lost data
 
-Cause: Old disks and copied buckets
+Cause: Old disks and recoveries
 
 **This is a limit that has no fix.**
 

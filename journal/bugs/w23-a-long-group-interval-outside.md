@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 Harm: Lost pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This bug is open,** for what [a report](#a-third-answer) leaves.
 

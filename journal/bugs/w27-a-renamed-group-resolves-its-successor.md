@@ -6,7 +6,7 @@ Fix: none
 
 Harm: Lost pages
 
-Cause: Late notifications
+Cause: Delivery of pages
 
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 

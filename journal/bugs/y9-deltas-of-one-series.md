@@ -6,7 +6,7 @@ Fix: none
 
 Harm: Lost data
 
-Cause: Retries
+Cause: Samples on their way in
 
 **This is a limit that has no fix.** See [the verdict](#whether-it-has-a-fix).
 
