@@ -51,7 +51,7 @@ A tenant's limits do not apply to what a restore sends, and stay in force for it
 The settings in the bucket include `alertmanager_urls`, with any passwords in them, and the pagers' configurations with their secrets.
 
 The bucket is only read, and the points are sent as in any restore, eight partitions at a time through the temporary folder. The new cluster may use the same bucket, as it has another ID. If several clusters there have tenants, the command lists them for `--cluster-id`.
-Afterwards you may delete the old cluster's folder, and its object under `catalogs/`. Points that were [set aside](../../docs/backup.md#samples-that-are-set-aside) are restored too, even those that were deleted later.
+Afterwards you may delete the old cluster's folder, and its object under `catalogs/`. Points that were [set aside](../../docs/backup.md#samples-that-are-set-aside) are restored too. A tenant can delete nothing while it has such points.
 So are the dashboards and silences that a partition lost in a recovery or a reset, and the newer version of a dashboard, unless that has since been changed or there is a silence with the same matchers.
 
 A later tenant of a deleted name gets nothing of the earlier one. The bucket records that from [cluster version 2](../../docs/upgrading.md). What was saved before does not say whose it is, so such a tenant does not get it, and the restore says so and exits with 3.
