@@ -21,7 +21,7 @@ Three things are left behind on purpose, since the same evidence can mean the op
 
 - **Edits after the promotion.** An operator may delete the old cluster's pager to quiet it.
 - **The deletion of a tenant in the old cluster.** It may be tidying up, or the very mistake that the promotion was to undo.
-- **Samples dated after a deletion,** or after the promotion, which may have been sent only to the new cluster. Backfill that reaches the new cluster during the gap is deleted if an uncopied deletion covers it.
+- **Samples dated after a deletion,** or after the promotion, which may have been sent only to the new cluster. The first version still deleted older ones that the new cluster had acknowledged, which was [lost data](bugs/g240-an-inherited-deletion-takes-later-writes.md).
 
 ## Rules go by the samples that lack
 
@@ -35,4 +35,4 @@ The span is now an outage, as for an SDK that has dropped points, in which any s
 
 - After a disaster, every answer about the present is marked until `loss_accepted_until` is set.
 - The pages of hosts that died with the region wait for the same command.
-- A followed tenant's edits take up to 32 KiB of the catalog, and each of its entries has a time.
+- A followed tenant's edits take up to 256 KiB of the catalog, and each of its entries has a time.

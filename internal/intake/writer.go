@@ -296,6 +296,7 @@ func (w *Writer) confirmRefusal(ctx context.Context, job *write) *limits.Refusal
 func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class, source uint32) []byte {
 	stamp := batch.Stamp{Generation: t.Generation, Source: source, Epoch: t.Epoch()}
 	if class != forward.Derived {
+		stamp.Gap = t.GapTerm()
 		stamp.Revision, stamp.ReplicaLabel = t.Revision, forward.SumOf(&t.Settings, w.version())
 	}
 	return stamp.Append(dst)

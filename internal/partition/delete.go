@@ -157,6 +157,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.datedDeletions.forget(e.Tenant)
 		delete(r.deleters, e.Tenant)
 		r.leastEpochs.forget(e.Tenant)
+		r.gapWrites.forget(e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)
 		r.watermark.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)

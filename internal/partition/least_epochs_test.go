@@ -44,3 +44,19 @@ func TestALogRefusesTheWritesAndDeletionsOfAnEarlierEpoch(t *testing.T) {
 	require.NoError(t, s.RaiseEpochs(t.Context(), LeastEpoch{Tenant: "team", Epoch: 9}))
 	require.Empty(t, s.write(t, in(40, 0, 4)), "neither the old fence nor a late one shuts out the next tenant of the name")
 }
+
+// G240.
+func TestALogKnowsHowFarBackAPromotedTenantHasBeenWritten(t *testing.T) {
+	in := func(gap uint64, at int64) []byte {
+		return append(batch.Stamp{Epoch: 1, Gap: gap}.Append(nil), point(8, "a", true, at)...)
+	}
+	s := empty(t)
+	s.tick(1_000_000)
+	s.write(t, in(0, 1), in(1, 2), in(3, 50), in(3, 40), in(1, 3), in(3, 60))
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	s, err = open(t, s.dir, snapshot)
+	require.NoError(t, err)
+	require.EqualValues(t, 40, s.OldestWrittenInGap("team", 3))
+	require.EqualValues(t, math.MaxInt64, s.OldestWrittenInGap("team", 5))
+}

@@ -79,6 +79,7 @@ type Replica struct {
 	knownDeletions   knownDeletions
 	appliedDeletions knownDeletions
 	leastEpochs      leastEpochs
+	gapWrites        gapWrites
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
@@ -305,6 +306,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Epochs:         r.Epochs(),
 		Deleters:       r.snapshotDeleters(),
 		LeastEpochs:    r.leastEpochs.snapshot(),
+		GapWrites:      r.gapWrites.snapshot(),
 	}
 	encodeRules := r.rules.Capture()
 	encodeMetadata, encodePagers := r.metadata.Capture(), r.pagers.Capture()
@@ -390,6 +392,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.epochs.logged.Store(new(shard.Epochs(snapshot.Epochs)))
 	r.restoreDeleters(snapshot.Deleters)
 	r.leastEpochs.raise(snapshot.LeastEpochs...)
+	for _, w := range snapshot.GapWrites {
+		r.gapWrites.note(w.Tenant, w.Term, w.Oldest)
+	}
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)

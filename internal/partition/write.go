@@ -120,6 +120,9 @@ func (r *Replica) applyWrite(in *codec.Reader) (results []BatchResult, err error
 				from.Passed = r.watermark.Passed(p.Tenant, p.MinT)
 				r.watermark.NoteOldest(p.Tenant, p.MinT)
 			}
+			if p.Stamp.Gap != 0 && !p.Empty() {
+				r.gapWrites.note(p.Tenant, p.Stamp.Gap, p.MinT)
+			}
 			r.endedSeries, from.Ended = 0, &r.endedSeries
 			unknown, overlapping := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials)
 			r.tellTap(p.Tenant, p.Series, p.Serials, unknown)

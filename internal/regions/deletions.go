@@ -28,29 +28,24 @@ func (p *peer) repeatDeletions(ctx context.Context, t *tenant.Tenant, log tenant
 	} else if _, isInLog := log.After(t.Region.Repeated); !isInLog {
 		return p.stopAtFork(ctx, t)
 	}
-	return p.repeat(ctx, t, log, partitions, func(tenant.KeptDeletion) int64 { return math.MaxInt64 })
+	return p.repeat(ctx, t, log, partitions)
 }
 
-// repeat makes the deletions that a tenant lacks, each up to a time at most. One deletes in every partition at once, and so also what has
-// been written again since. That is then copied anew. It records each, since a shard takes only so many at a time.
-func (p *peer) repeat(
-	ctx context.Context, t *tenant.Tenant, log tenant.DeletionLog, partitions []model.Partition, latest func(tenant.KeptDeletion) int64,
-) error {
+// repeat makes the deletions that a tenant lacks. One deletes in every partition at once, and so also what has been written again since.
+// That is then copied anew. It records each, since a shard takes only so many at a time.
+func (p *peer) repeat(ctx context.Context, t *tenant.Tenant, log tenant.DeletionLog, partitions []model.Partition) error {
 	for lacking, _ := log.After(t.Region.Repeated); len(lacking) > 0; lacking = lacking[1:] {
 		d, err := shard.DecodeDeletion(lacking[0].Series)
 		if err != nil {
 			return err
-		}
-		if d.MaxT = min(d.MaxT, latest(lacking[0])); d.MinT <= d.MaxT {
-			if err := p.delete(ctx, t, *d); err != nil {
-				return err
-			}
+		} else if err := p.delete(ctx, t, *d); err != nil {
+			return err
 		}
 		wants := map[model.Partition][]wanted{}
 		for _, from := range partitions {
 			wants[from] = []wanted{{Tenant: t.ID, Generation: t.Region.Generation, Deletion: lacking[0].Series}}
 		}
-		to := p.targetOf(t)
+		to := &target{peer: p, tenants: map[string]*tenant.Tenant{t.ID: t}}
 		if to.copyAll(ctx, wants); to.failed[t.ID] != nil {
 			return to.failed[t.ID]
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -26,7 +27,17 @@ func (o *takeover) inheritTokens(ctx context.Context) error {
 	if err := o.cfg.applyAll(ctx, grants); err != nil {
 		return err
 	}
-	return o.cfg.applyAll(ctx, o.cfg.Catalog.LackedRevocations(o.answer.Revoked, isShared))
+	if err := o.cfg.applyAll(ctx, o.cfg.Catalog.LackedRevocations(o.answer.Revoked, isShared)); err != nil {
+		return err
+	}
+	// Each turn frees the tokens whose makers the last one has freed.
+	for range len(o.answer.Makers) {
+		adoptions := o.cfg.Catalog.LackedAdoptions(o.answer.Makers, isShared)
+		if err := o.cfg.applyAll(ctx, adoptions); err != nil || len(adoptions) == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 // inheritEdits passes over a tenant whose loss has been accepted, which has given up what the old cluster has.
@@ -42,7 +53,7 @@ func (o *takeover) inheritEdits(ctx context.Context, yielded []*tenant.Tenant) {
 }
 
 func (o *takeover) inheritItems(ctx context.Context, t *tenant.Tenant) error {
-	changes := o.answer.Bequests[t.ID].Changes(t.ID, o.cfg.Clock.Now().UnixMilli())
+	changes := o.answer.Bequests[t.ID].Changes(t.ID, o.cfg.Catalog.DefaultsOf(t.ID), o.cfg.Clock.Now().UnixMilli())
 	for _, c := range changes {
 		var err error
 		if g := c.PutGroup; g != nil {
@@ -84,17 +95,65 @@ func (o *takeover) inheritDashboards(ctx context.Context, t *tenant.Tenant) erro
 	return err
 }
 
-// inheritDeletions spares the points that are dated after a deletion, or after the promotion. Those may have been sent only here.
-func (o *takeover) inheritDeletions(ctx context.Context, t *tenant.Tenant) error {
+// inheritDeletions repeats each for the points that are dated before both it and the promotion, since later ones may have been sent only
+// here. It also stops short of the oldest that this cluster has acknowledged, as a backfill's, and reports whether that has cut one short.
+func (o *takeover) inheritDeletions(ctx context.Context, t *tenant.Tenant) (isPartial bool, _ error) {
 	log := o.answer.Bequests[t.ID].Deleted
-	if log == nil || o.run == nil {
-		return nil
-	} else if needsFreshStart(t, *log) {
-		return errors.New("the old cluster has made more deletions than it could list; repeat them here after you have set loss_accepted_until")
+	if isPartial = t.Region.Repeated.Partial; log == nil || o.run == nil || needsFreshStart(t, *log) {
+		return isPartial || (log != nil && o.run != nil), nil
 	}
-	return o.repeat(ctx, t, *log, o.answer.Partitions[t.ID], func(d tenant.KeptDeletion) int64 {
-		return min(cmp.Or(d.At, t.Region.Copied.AsOf), t.Region.PromotedAt)
-	})
+	for lacking, _ := log.After(t.Region.Repeated); len(lacking) > 0; lacking = lacking[1:] {
+		d, err := shard.DecodeDeletion(lacking[0].Series)
+		if err != nil {
+			return false, err
+		}
+		d.MaxT = min(d.MaxT, cmp.Or(lacking[0].At, t.Region.Copied.AsOf), t.Region.PromotedAt)
+		isWhole, err := o.deleteCopied(ctx, t, *d)
+		if err != nil {
+			return false, err
+		}
+		next := log.Next(lacking)
+		isPartial = isPartial || !isWhole
+		if next.Partial = isPartial; !isWhole {
+			o.cfg.Logger.Warn("a deletion of the old cluster's is not repeated whole, since points of its time have been written here since the promotion",
+				"tenant", t.ID, "from", d.MinT, "to", d.MaxT)
+		}
+		if err := o.setRepeated(ctx, t.ID, next); err != nil {
+			return false, err
+		}
+	}
+	return isPartial, nil
+}
+
+// deleteCopied looks again afterwards, since a backfill may have begun meanwhile.
+func (o *takeover) deleteCopied(ctx context.Context, t *tenant.Tenant, d shard.Deletion) (isWhole bool, _ error) {
+	if d.MinT > d.MaxT {
+		return true, nil
+	}
+	oldest, err := o.cfg.oldestWrittenInGap(ctx, t)
+	if err != nil || oldest <= d.MinT {
+		return false, err
+	}
+	whole := d.MaxT
+	d.MaxT = min(whole, oldest-1)
+	if err := o.delete(ctx, t, d); err != nil {
+		return false, err
+	}
+	oldest, err = o.cfg.oldestWrittenInGap(ctx, t)
+	return oldest > whole, err
+}
+
+// checkInherited keeps the gap, and so its mark, if something that the old cluster had acknowledged has been left out.
+func (o *takeover) checkInherited(t *tenant.Tenant, lacksDeletions bool) error {
+	b := o.answer.Bequests[t.ID]
+	switch {
+	case lacksDeletions:
+		return errors.New("the old cluster's last deletions of series could not all be repeated, since they were too many or would take points " +
+			"that were written here; set loss_accepted_until, and then delete here what is to go")
+	case o.run != nil && (b.LacksEdits || (len(b.Edited) > 0 && t.Region.Edits.HaveOverflowed())):
+		return errors.New("the clusters have had too many edits to be compared; apply the tenant's settings and rules again, and set loss_accepted_until")
+	}
+	return nil
 }
 
 // inheritLoss notes the old cluster's latest, if the tenant is not marked for that. Before cluster version 12 the gap stays instead.

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -157,24 +160,40 @@ func (r *Records) recordersOf(t *tenant.Tenant) map[string][]recorder {
 	return all
 }
 
-// withoutOwnWindows returns a target's keeps. It leaves out what the old cluster's rules wrote after the copy had ended, when they took
-// the senders that had moved for dead. A point counts as theirs only if it has the name and the very time of a record, since a sender
-// may use the same name.
+// without takes the group's records out of a series. It keeps those up to a time, if any, and ends the series after them for a
+// millisecond. Otherwise one that the promoted tenant's rule does not have would seem to last through the lookback.
+func (r recorder) without(s *model.Series, keptUntil int64) {
+	s.Points = slices.DeleteFunc(s.Points, func(p model.Point) bool { return p.T > keptUntil && r.evaluates(p.T) })
+	s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return h.T > keptUntil && r.evaluates(h.T) })
+	if !slices.ContainsFunc(s.Points, func(p model.Point) bool { return r.evaluates(p.T) }) {
+		return
+	}
+	end := model.Point{T: r.group.WindowFrom(r.id, keptUntil+1) - 1, V: math.Float64frombits(value.StaleNaN)}
+	if at, isTaken := slices.BinarySearchFunc(s.Points, end.T, func(p model.Point, t int64) int { return cmp.Compare(p.T, t) }); !isTaken {
+		s.Points = slices.Insert(s.Points, at, end)
+	}
+}
+
+// withoutOwnWindows returns a target's keeps. It leaves out what the old cluster's rules wrote after the promotion, when they took the
+// senders that had moved for dead. What they wrote between the copy and the promotion is better than what the promoted tenant's rules
+// have made of that time without its points. It is left out only if those are still waiting, and so will have the points.
+//
+// A point counts as a record only if it has the name and the very time of one, since a sender may use the same name.
 func (r *Records) withoutOwnWindows() func(*tenant.Tenant, []model.Series) []model.Series {
 	var known sync.Map
+	now := r.clock.Now().UnixMilli()
 	return func(t *tenant.Tenant, all []model.Series) []model.Series {
-		if t.Region.Standby {
-			return all
-		}
 		found, ok := known.Load(t.ID)
 		if !ok {
 			found, _ = known.LoadOrStore(t.ID, r.recordersOf(t))
 		}
+		keptUntil := t.Region.PromotedAt
+		if until, _ := t.AwaitedUntil(); now < until {
+			keptUntil = math.MinInt64
+		}
 		for i := range all {
-			s := &all[i]
-			for _, by := range found.(map[string][]recorder)[string(s.Labels.Get(model.MetricName))] {
-				s.Points = slices.DeleteFunc(s.Points, func(p model.Point) bool { return by.evaluates(p.T) })
-				s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return by.evaluates(h.T) })
+			for _, by := range found.(map[string][]recorder)[string(all[i].Labels.Get(model.MetricName))] {
+				by.without(&all[i], keptUntil)
 			}
 		}
 		return slices.DeleteFunc(all, func(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 })

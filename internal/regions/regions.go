@@ -246,6 +246,8 @@ type yieldAnswer struct {
 	Fenced bool `json:"fenced,omitempty"`
 
 	Bequests map[string]catalog.Bequest `json:"bequests,omitempty"`
+	// Makers is catalog.Catalog.Makers.
+	Makers map[string]string `json:"makers,omitempty"`
 	// Tokens are those that the copies may lack.
 	Tokens  []catalog.Token     `json:"tokens,omitempty"`
 	Revoked catalog.Revocations `json:"revoked,omitzero"`

@@ -53,6 +53,7 @@ func NewSource(cfg Config) *Source {
 	s := &Source{cfg: cfg, taps: map[*partition.Replica]*tap{}, readings: map[uint64]*reading{}}
 	s.room.Store(cfg.TapBytes)
 	rpc.HandleJSON(cfg.Network, methodFence, cfg.serveFence)
+	rpc.HandleJSON(cfg.Network, methodOldest, cfg.serveOldest)
 	s.pages.New = func() any { return new(page) }
 	handle(cfg.Network, methodTap, s.serveTaps)
 	handle(cfg.Network, methodCopy, s.serveCopy)

@@ -3,7 +3,6 @@ package regions
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,17 +26,19 @@ type takeover struct {
 	states   oldStates
 	// failed has why the gaps of some tenants cannot end yet.
 	failed map[string]error
+	// filled outlasts the attempt. It has the term of each tenant that has all points, and whose gap stays for another reason.
+	filled map[string]uint64
 }
 
 // takeOver has the old cluster yield a share's promoted tenants, ends its pages and fills in the gaps, whenever it can be reached, until ctx ends.
 func (p *peer) takeOver(ctx context.Context, share int) {
 	// fenced and inherited have the term in which each tenant's partitions here were fenced, and in which its orphans were ended.
-	fenced, inherited := map[string]uint64{}, map[string]uint64{}
+	fenced, inherited, filled := map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	for clock.Sleep(ctx, roundEvery) {
 		if share == 0 {
 			p.lookForUnseen(ctx)
 		}
-		o := &takeover{peer: p, failed: map[string]error{}}
+		o := &takeover{peer: p, failed: map[string]error{}, filled: filled}
 		o.promoted = p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return wasPromotedFrom(t, p.id) && catalog.ShareOf(t.ID) == share })
 		o.fenceOwn(ctx, fenced)
 		hasAnswer, err := o.askToYield(ctx, share)
@@ -179,7 +180,8 @@ func (o *takeover) endNewOrphans(ctx context.Context, yielded []*tenant.Tenant, 
 
 // fill passes over a tenant whose loss has been accepted, since that may have deleted series. One that has not yielded keeps its mark until then.
 func (o *takeover) fill(ctx context.Context) error {
-	wants, to := map[model.Partition][]wanted{}, o.targetOf()
+	wants := map[model.Partition][]wanted{}
+	to := &target{peer: o.peer, tenants: map[string]*tenant.Tenant{}, keeps: o.cfg.Records.withoutOwnWindows()}
 	ending := catalog.RegionChange{Filled: map[string]uint64{}, LostAt: map[string]int64{}}
 	for _, was := range o.promoted {
 		t, ok := o.cfg.Catalog.Tenant(was.ID)
@@ -193,8 +195,13 @@ func (o *takeover) fill(ctx context.Context) error {
 		if ending.Filled[t.ID] = t.Region.Term; !t.HasGap() {
 			continue
 		}
-		if err := errors.Join(o.inheritDeletions(ctx, t), o.inheritLoss(t, ending.LostAt)); err != nil {
-			o.failed[t.ID] = fmt.Errorf("tenant %s: %w", t.ID, err)
+		// The fill must follow all deletions. It brings back what the old cluster took after them.
+		isPartial, err := o.inheritDeletions(ctx, t)
+		if failure := cmp.Or(err, o.inheritLoss(t, ending.LostAt), o.checkInherited(t, isPartial)); failure != nil {
+			o.failed[t.ID] = fmt.Errorf("tenant %s: %w", t.ID, failure)
+		}
+		if err != nil || o.filled[t.ID] == t.Region.Term {
+			continue
 		}
 		to.tenants[t.ID] = t
 		for _, from := range o.answer.Partitions[t.ID] {
@@ -203,18 +210,14 @@ func (o *takeover) fill(ctx context.Context) error {
 	}
 	to.copyAll(ctx, wants)
 	maps.Copy(o.failed, to.failed)
+	for id, t := range to.tenants {
+		if to.failed[id] == nil && o.answer.Fenced && o.failed[id] != nil {
+			o.filled[id] = t.Region.Term
+		}
+	}
 	if maps.DeleteFunc(ending.Filled, func(id string, _ uint64) bool { return o.failed[id] != nil }); len(ending.Filled) == 0 {
 		return nil
 	}
 	ending.FilledAt = o.cfg.Clock.Now().UnixMilli()
 	return o.change(ctx, ending)
-}
-
-// targetOf returns one for the stored points of some tenants, which may have been promoted.
-func (p *peer) targetOf(tenants ...*tenant.Tenant) *target {
-	to := &target{peer: p, tenants: map[string]*tenant.Tenant{}, keeps: p.cfg.Records.withoutOwnWindows()}
-	for _, t := range tenants {
-		to.tenants[t.ID] = t
-	}
-	return to
 }

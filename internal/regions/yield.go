@@ -3,6 +3,8 @@ package regions
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 
 const (
 	methodFence  rpc.Method = "regions.fence"
+	methodOldest rpc.Method = "regions.oldest_in_gap"
 	fenceTimeout            = 3 * time.Second
 )
 
@@ -63,6 +66,7 @@ func (s *Source) Yield(ctx context.Context, body []byte) ([]byte, error) {
 		}
 	}
 	answer.Tokens, answer.Revoked = c.TokensMadeSince(copiedAsOf), revocationsFor(c, r.All)
+	answer.Makers = c.Makers(func(id string) bool { return id == "" || answer.Partitions[id] != nil })
 	if len(answer.Partitions) > 0 {
 		s.cfg.Logger.Warn("tenants have been promoted in another cluster, and are standbys here from now on", "tenants", len(answer.Partitions))
 	}
@@ -105,13 +109,12 @@ type fenceRequest struct {
 func (cfg *Config) fence(ctx context.Context, tenants []*tenant.Tenant) (unfenced map[string]bool) {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
-	cluster, byPartition := cfg.Catalog.Cluster(), map[model.Partition][]partition.LeastEpoch{}
+	byPartition := map[model.Partition][]partition.LeastEpoch{}
 	for _, t := range tenants {
 		if t.Region.Epoch == 0 {
 			continue
 		}
-		// While a tenant is being widened, points reach the new partitions before the catalog has the new span.
-		for _, p := range tenant.NewLayout(t.ID, cluster.Seed, cluster.Partitions, tenant.FirstSpan(t.Settings.Partitions)).Partitions() {
+		for _, p := range cfg.writablePartitions(t) {
 			byPartition[p] = append(byPartition[p], partition.LeastEpoch{Tenant: t.ID, Generation: t.Generation, Epoch: t.Region.Epoch})
 		}
 	}
@@ -140,4 +143,59 @@ func (cfg *Config) serveFence(ctx context.Context, _ rpc.NodeID, r fenceRequest)
 	}
 	err := replica.RaiseEpochs(ctx, r.Tenants...)
 	return adoptReply{Committed: err == nil}, err
+}
+
+// writablePartitions allows for a widening, in which points reach the new partitions before the catalog has the new span.
+func (cfg *Config) writablePartitions(t *tenant.Tenant) []model.Partition {
+	cluster := cfg.Catalog.Cluster()
+	return tenant.NewLayout(t.ID, cluster.Seed, cluster.Partitions, tenant.FirstSpan(t.Settings.Partitions)).Partitions()
+}
+
+type oldestRequest struct {
+	Partition model.Partition `json:"partition"`
+	Tenant    string          `json:"tenant"`
+	Term      uint64          `json:"term"`
+}
+
+type oldestReply struct {
+	adoptReply
+	Oldest int64 `json:"oldest"`
+}
+
+// oldestWrittenInGap is partition.Replica.OldestWrittenInGap for all of a promoted tenant's partitions.
+func (cfg *Config) oldestWrittenInGap(ctx context.Context, t *tenant.Tenant) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, adoptTimeout)
+	defer cancel()
+	if err := cfg.Catalog.Sync(ctx); err != nil {
+		return 0, err
+	}
+	t, exists := cfg.Catalog.Tenant(t.ID)
+	if !exists || t.GapTerm() == 0 {
+		return math.MinInt64, nil // It was promoted before cluster version 12, and any point may be its own.
+	}
+	partitions := cfg.writablePartitions(t)
+	oldest := make([]int64, len(partitions))
+	var all errgroup.Group
+	for i, p := range partitions {
+		all.Go(func() error {
+			reply, err := leadercall.Call[oldestReply](ctx, cfg.Network, cfg.Catalog.Replicas(p), methodOldest, oldestRequest{p, t.ID, t.GapTerm()})
+			oldest[i] = reply.Oldest
+			return err
+		})
+	}
+	err := all.Wait()
+	return slices.Min(oldest), err
+}
+
+func (cfg *Config) serveOldest(ctx context.Context, _ rpc.NodeID, r oldestRequest) (oldestReply, error) {
+	if replica, ok := cfg.Replicas.Get(r.Partition); !ok || !replica.Status().Leading {
+		return oldestReply{}, nil
+	} else if err := cfg.CatchUp(ctx, r.Partition); err != nil {
+		return oldestReply{}, err
+	}
+	replica, ok := cfg.Replicas.Get(r.Partition)
+	if !ok {
+		return oldestReply{}, nil
+	}
+	return oldestReply{adoptReply{Committed: true}, replica.OldestWrittenInGap(r.Tenant, r.Term)}, nil
 }

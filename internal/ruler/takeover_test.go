@@ -64,6 +64,17 @@ func TestATakeoverThatLacksNoSampleChangesNoPage(t *testing.T) {
 
 // E505. Host moved has not kept its points, host stays goes on writing to the old cluster, and host dies comes over first.
 func TestATakeoverHoldsOnlyTheAlertsWhoseSeriesLackSamples(t *testing.T) {
+	for name, end := range map[string]func(*tenant.Tenant, int64){
+		"filled":   func(t *tenant.Tenant, _ int64) { t.Region.PromotedAt = 0 },
+		"released": func(t *tenant.Tenant, now int64) { t.Awaiting.Released = now },
+		"accepted": func(t *tenant.Tenant, now int64) { t.Settings.LossAcceptedUntil = now / 1000 },
+		"given up": func(t *tenant.Tenant, _ int64) { t.Settings.PatienceSeconds = 520 },
+	} {
+		t.Run(name, func(t *testing.T) { playHostsOfATakeover(t, end) })
+	}
+}
+
+func playHostsOfATakeover(t *testing.T, endWait func(_ *tenant.Tenant, now int64)) {
 	bubble.Test(t, func(t *testing.T) {
 		var rules []string
 		for _, host := range []string{"moved", "stays", "dies"} {
@@ -80,9 +91,9 @@ func TestATakeoverHoldsOnlyTheAlertsWhoseSeriesLackSamples(t *testing.T) {
 		assert.Contains(t, heard, `High{host="stays"} fires`)
 		assert.NotRegexp(t, `: Gone{host="(moved|stays)"} fires|High{host="stays"} resolved`, heard)
 
-		filled := *w.restored.Load()
-		filled.Region.PromotedAt = 0
-		w.restored.Store(&filled)
+		ended := *w.restored.Load()
+		endWait(&ended, w.epoch+600_000)
+		w.restored.Store(&ended)
 		heard = w.runTo(700)
 		assert.Contains(t, heard, `: Gone{host="stays"} fires`)
 		assert.Contains(t, heard, `High{host="stays"} resolved`)

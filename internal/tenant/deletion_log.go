@@ -21,6 +21,8 @@ type DeletionMark struct {
 	ID uint64 `json:"id,omitempty"`
 	// Forked says that the peer's log has been seen to go on from before this place.
 	Forked bool `json:"forked,omitempty"`
+	// Partial, from cluster version 12, says that a promoted tenant could repeat only a part of some deletion before this place.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A KeptDeletion is an encoded shard.Deletion, and the ID of the deletion before it.

@@ -35,8 +35,8 @@ func TokenItem(id string) Item { return Item("token " + id) }
 // Token returns the ID of the token that an item is, if it is one.
 func (i Item) Token() (id string, ok bool) { return strings.CutPrefix(string(i), "token ") }
 
-// mostEditBytes bounds a tenant's Edits. That is room for some 400.
-const mostEditBytes = 32 << 10
+// mostEditBytes bounds a tenant's Edits. That is room for some 3,000.
+const mostEditBytes = 256 << 10
 
 // An Edit says when a person last changed or deleted an item.
 type Edit struct {
@@ -75,3 +75,6 @@ func (all Edits) Bytes() (bytes int) {
 func (all Edits) MayHave(item Item) bool {
 	return slices.ContainsFunc(all, func(e Edit) bool { return e.Item == item || e.Item == "" })
 }
+
+// HaveOverflowed reports whether some edits are no longer known by their items.
+func (all Edits) HaveOverflowed() bool { return len(all) > 0 && all[0].Item == "" }

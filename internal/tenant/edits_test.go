@@ -9,13 +9,13 @@ import (
 
 func TestEditsAreBoundedAndForgetNoneSilently(t *testing.T) {
 	var all Edits
-	for i := range 2000 {
+	for i := range 6000 {
 		all = all.With(int64(i), TokenItem(fmt.Sprint(i)))
 		require.LessOrEqual(t, all.Bytes(), mostEditBytes)
 		require.True(t, all.MayHave(TokenItem("0")))
-		require.Equal(t, all[0].Item == "", all.MayHave(PagerItem))
+		require.Equal(t, all.HaveOverflowed(), all.MayHave(PagerItem))
 	}
-	require.Equal(t, Edit{TokenItem("1999"), 1999}, all[len(all)-1])
+	require.Equal(t, Edit{TokenItem("5999"), 5999}, all[len(all)-1])
 }
 
 func TestAGroupsItemKeepsAnyNames(t *testing.T) {

@@ -70,6 +70,15 @@ type Region struct {
 // Epochs are times, so that a catalog that has gone back gets above all that it has forgotten by the time of its recovery.
 func (t *Tenant) Epoch() uint64 { return max(t.Region.Epoch, t.RecoveryEpoch) }
 
+// GapTerm is the tenant's term while the old cluster may yet bring a deletion, and otherwise 0. Its partitions note meanwhile how far
+// back it is written.
+func (t *Tenant) GapTerm() uint64 {
+	if t.Region.MayBeFilled && t.Region.PromotedAt != 0 {
+		return t.Region.Term
+	}
+	return 0
+}
+
 // Kept is what a standby holds on to while a recovery of the other cluster's catalog is open. Nobody has deleted any of it.
 type Kept struct {
 	// RecoveredAt is the time of that recovery.

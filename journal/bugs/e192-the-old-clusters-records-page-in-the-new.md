@@ -22,7 +22,7 @@ As the code was at f5a61808:
 
 ## The fix
 
-The fill leaves out the points that have the name of a record of the promoted tenant's, lie after the copied watermark, and fall on one of that group's windows. The name alone would not do, since a sender may use it too.
+The fill leaves out the points that have the name of a record of the promoted tenant's, lie after the copied watermark, and fall on one of that group's windows. The name alone would not do, since a sender may use it too. Those from before the promotion are [mostly kept](g241-a-fill-leaves-out-right-records.md).
 
 ## The tests
 

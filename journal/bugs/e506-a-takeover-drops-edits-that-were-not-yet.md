@@ -10,7 +10,7 @@ Cause: Recovery and standbys
 
 ## Known issue
 
-A takeover still drops some of what the old cluster acknowledged and was not copied: the deletion of a dashboard or of a tenant, edits of `_default`, and edits from after the promotion. A token whose revocation was not copied keeps all its scopes until the old cluster returns.
+A takeover still drops some of what the old cluster acknowledged and was not copied: the deletion of a dashboard or of a tenant, and the items that were edited there after the promotion. A token whose revocation was not copied keeps all its scopes until the old cluster returns.
 
 ## How it showed
 

@@ -12,3 +12,9 @@ Four tests in `test/cluster` asserted or relied on what were [bugs of a takeover
 | `TestAStandbyNoticesOtherDeletionsInPlaceOfThoseThatWereLost` | The link outlived a disk from before `follow`, since it kept `--admin-token` (E522) | In that one case `follow` is run again |
 
 `TestEveryRouteIsGuarded` now expects the scope `standby` on the routes under `/admin/regions/`, and checks that such a token reaches no other.
+
+## The second reader's verdict
+
+As strict, by reading. The first two tests and that of the routes are stricter. The third's workload was narrowed rightly, since the page that it required may be false. The fourth gives up catching up by itself for a disk from before `follow`, which costs only time and is marked.
+
+The reader asked for three more checks, which are there now: that an inherited deletion spares later writes ([G240](../bugs/g240-an-inherited-deletion-takes-later-writes.md)), that a held page also comes by a release, an acceptance or patience, and that `status` names the lost token.

@@ -207,6 +207,25 @@ func TestATakeoverKeepsTheDeletionOfADashboard(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, r.next.call("GET", "/api/v1/dashboards/d", "").status, "the deleted dashboard is back")
 }
 
+// G240.
+func TestAnInheritedDeletionSparesWhatTheNewClusterHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	r, at := startTwoRegions(t), time.Now().Add(-time.Minute)
+	r.old.write(seriesAt(at.Add(-time.Minute), 1, "price"), seriesAt(at, 1, "other"))
+	r.follow()
+	r.cut()
+	r.old.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=price", "")
+	r.nextShell.run(t, "promote", 0)
+	r.next.write(seriesAt(at, 2, "price"))
+	r.heal()
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "could not all be repeated")
+	})
+	got, answer := r.next.ask(t, "count_over_time(price[1h]) == 1 and price == 2", time.Now())
+	require.Len(t, got, 1)
+	require.False(t, answer.Tidemark.Complete)
+}
+
 // E207, E524.
 func TestANodeThatMissesAPromotionAcknowledgesNothingAfterTheGap(t *testing.T) {
 	t.Parallel()

@@ -308,7 +308,11 @@ func TestAStandbyNoticesOtherDeletionsInPlaceOfThoseThatWereLost(t *testing.T) {
 			deleteSome("late", c.made)
 			healedAt := time.Now()
 			if r.heal(); c.savedUnfollowed {
-				r.link() // The first cluster has lost the standby's token too.
+				// The first cluster has lost the standby's token too.
+				eventually(t, func(t *assert.CollectT) {
+					require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "token is refused")
+				})
+				r.link()
 			}
 			eventually(t, func(t *assert.CollectT) {
 				require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "has gone back")

@@ -27,6 +27,10 @@ type Bequest struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 	Groups    []*RuleGroup     `json:"groups,omitempty"`
 	Pager     *Pager           `json:"pager,omitempty"`
+	// Defaults has what each edited setting is there without an override.
+	Defaults tenant.Overrides `json:"defaults,omitempty"`
+	// LacksEdits says that there was no room to note all the items.
+	LacksEdits bool `json:"lacks_edits,omitempty"`
 }
 
 // editMargin allows for an edit being dated before it is made, and by another node.
@@ -48,15 +52,23 @@ func (s *state) bequest(y Yield) (b Bequest) {
 	if b.LostAt = lostAt(t); t.Region.Deleted.End != (tenant.DeletionMark{}) {
 		b.Deleted = new(t.Region.Deleted.Confirm(y.Repeated))
 	}
-	for _, e := range t.Region.Edits {
-		if e.Item != "" && s.uncopiedFrom(y.Copied.AsOf) < e.At && e.At < y.PromotedAt {
+	from := s.uncopiedFrom(y.Copied.AsOf)
+	b.LacksEdits = t.Region.Edits.HaveOverflowed() && t.Region.Edits[0].At > from
+	// An edit of the template is one of each tenant that goes by it.
+	inherited := slices.DeleteFunc(slices.Clone(s.TemplateEdits), func(e tenant.Edit) bool {
+		name, _ := e.Item.Setting()
+		return t.Overrides[name] != nil
+	})
+	for _, e := range slices.Concat(t.Region.Edits, inherited) {
+		if e.Item != "" && from < e.At && e.At < y.PromotedAt && !slices.Contains(b.Edited, e.Item) {
 			b.Edited = append(b.Edited, e.Item)
 		}
 	}
 	if len(b.Edited) == 0 {
 		return b
 	}
-	b.Overrides = t.Overrides
+	b.Overrides, b.Defaults = t.Overrides, s.defaultsOf(t.ID)
+	maps.DeleteFunc(b.Defaults, func(name string, _ json.RawMessage) bool { return !slices.Contains(b.Edited, tenant.SettingItem(name)) })
 	for _, g := range s.RuleGroups[t.ID] {
 		if slices.Contains(b.Edited, tenant.GroupItem(g.Namespace, g.Name)) {
 			b.Groups = append(b.Groups, g)
@@ -66,6 +78,22 @@ func (s *state) bequest(y Yield) (b Bequest) {
 		b.Pager = s.Pagers[t.ID]
 	}
 	return b
+}
+
+// DefaultsOf returns the value that each of a tenant's settings would have without an override. None is null.
+func (c *Catalog) DefaultsOf(id string) tenant.Overrides {
+	return read(c, func(s *state) tenant.Overrides { return s.defaultsOf(id) })
+}
+
+func (s *state) defaultsOf(id string) tenant.Overrides {
+	settings, _ := s.settings(TenantRecord{KeptNames: s.Tenants[id].KeptNames}) // They were checked when they were set.
+	values := valuesOf(&settings)
+	if t := s.tenants[id]; t != nil && settings.ConfirmSeconds == nil {
+		own := t.Settings
+		own.ConfirmSeconds = nil
+		values["confirm_seconds"] = pinnedConfirm(&own)
+	}
+	return values
 }
 
 // HasBequest reports whether a tenant that has yielded has edits that the other cluster may have yet to inherit.
@@ -83,7 +111,8 @@ func (s *state) uncopiedFrom(asOf int64) int64 {
 }
 
 // Changes returns one for each edited item. Each is refused with ErrConflict if the tenant has had that edited since its promotion.
-func (b Bequest) Changes(id string, now int64) (all []Change) {
+// It takes this catalog's DefaultsOf, since a setting must keep its value where the two differ.
+func (b Bequest) Changes(id string, defaults tenant.Overrides, now int64) (all []Change) {
 	for _, item := range b.Edited {
 		c := Change{Inherited: true}
 		setting, isSetting := item.Setting()
@@ -93,6 +122,10 @@ func (b Bequest) Changes(id string, now int64) (all []Change) {
 		case isSetting && !slices.Contains(uninherited, setting):
 			c.Configure = &Configure{Tenant: id, Overrides: tenant.Overrides{setting: json.RawMessage("null")}, At: now}
 			if value := b.Overrides[setting]; value != nil {
+				c.Configure.Overrides[setting] = value
+			} else if value := b.Defaults[setting]; value == nil {
+				continue
+			} else if c.OfDefault = true; !bytes.Equal(value, defaults[setting]) {
 				c.Configure.Overrides[setting] = value
 			}
 		case isGroup && i >= 0:
@@ -153,6 +186,43 @@ func (c *Catalog) LackedRevocations(other Revocations, isShared func(id string) 
 	})
 }
 
+// Makers returns, by their IDs, who has made or adopted the tokens of some tenants that are not suspended.
+func (c *Catalog) Makers(isShared func(id string) bool) map[string]string {
+	return read(c, func(s *state) map[string]string {
+		makers := map[string]string{}
+		for id, token := range s.Tokens {
+			if !token.Suspended && isShared(token.Tenant) && len(s.Revoked)+len(s.RevokedPeople) > 0 {
+				makers[id] = token.MadeBy
+			}
+		}
+		return makers
+	})
+}
+
+// LackedAdoptions takes the Makers of a catalog that has all of this one's revocations of tokens. A token that works there and is
+// suspended here has been adopted there, or its maker has. It returns the changes for those whose makers work here.
+func (c *Catalog) LackedAdoptions(makers map[string]string, isShared func(id string) bool) []Change {
+	return read(c, func(s *state) (all []Change) {
+		for id, maker := range makers {
+			token := s.Tokens[id]
+			if !token.Suspended || !isShared(token.Tenant) {
+				continue
+			}
+			adopter, isToken := s.Tokens[maker]
+			if token.MadeBy = maker; (isToken && !adopter.Suspended) || maker == "" || s.hasUnrevokedPerson(token) {
+				all = append(all, Change{AdoptTokens: &AdoptTokens{IDs: []string{id}, MadeBy: maker}})
+			}
+		}
+		return all
+	})
+}
+
+// hasUnrevokedPerson reports whether a token's maker is a person who has never been revoked.
+func (s *state) hasUnrevokedPerson(token Token) bool {
+	names := token.makersNames()
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return s.RevokedPeople[name] != 0 })
+}
+
 // namedItems returns the tenant that a person's edit is for, or an empty name, and the items that it names.
 func (c Change) namedItems() (id string, items []tenant.Item) {
 	switch {
@@ -185,7 +255,11 @@ func (s *state) mayInherit(c Change) bool {
 	}
 	id, items := c.namedItems()
 	r := s.Tenants[id].Region
-	return r.PromotedAt != 0 && !slices.ContainsFunc(items, r.Edits.MayHave)
+	isLaterDefault := func(e tenant.Edit) bool {
+		name, _ := e.Item.Setting()
+		return e.At >= r.PromotedAt && slices.Contains(items, e.Item) && s.Tenants[id].Overrides[name] == nil && c.OfDefault
+	}
+	return r.PromotedAt != 0 && !slices.ContainsFunc(items, r.Edits.MayHave) && !slices.ContainsFunc(s.TemplateEdits, isLaterDefault)
 }
 
 // An edit is a change that is being applied, with what its tenant had before.
@@ -199,7 +273,7 @@ type edit struct {
 // beforeEdit returns nil unless the change is to be noted.
 func (s *state) beforeEdit(c Change) *edit {
 	id, items := c.namedItems()
-	if record := s.Tenants[id]; s.sentAt != 0 && record.Region.Followed {
+	if record := s.Tenants[id]; s.sentAt != 0 && (record.Region.Followed || (id == tenant.Template && c.Configure != nil && !c.Configure.Restored)) {
 		return &edit{id, items, record.Overrides, s.RuleGroups[id]}
 	}
 	return nil
@@ -208,6 +282,10 @@ func (s *state) beforeEdit(c Change) *edit {
 // noteEdits also finds the items that a change has altered without naming them.
 func (s *state) noteEdits(e *edit) {
 	if e == nil {
+		return
+	}
+	if e.tenant == tenant.Template {
+		s.TemplateEdits = s.TemplateEdits.With(s.sentAt, e.items...)
 		return
 	}
 	after := s.Tenants[e.tenant].Overrides

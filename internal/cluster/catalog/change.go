@@ -127,6 +127,8 @@ type Change struct {
 	IfMatch *string `json:"if_match,omitempty"`
 	// Inherited, from cluster version 12, says that the change was made in a cluster that has yielded. See bequest.go.
 	Inherited bool `json:"inherited,omitempty"`
+	// OfDefault goes with that, and says that the setting's value was the template's there.
+	OfDefault bool `json:"of_default,omitempty"`
 
 	// Join adds a member, or updates the addresses, zone, roles and versions of a known one.
 	// A new member at the peer address of an old one inherits its replicas.

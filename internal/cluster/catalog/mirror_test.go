@@ -212,14 +212,17 @@ func TestACopyHasItsOriginalsSettingsWhateverTheStandbysDefaults(t *testing.T) {
 func TestAPromotedTenantEndsWithTheEditsOfBothClusters(t *testing.T) {
 	for seed := range uint64(200) {
 		random, p, control := rand.New(rand.NewPCG(seed, 0)), newRegionPair(t), newRegionPair(t).first
+		// G242: the standby's defaults are others.
+		p.do(p.standby, configure(tenant.Template, `{"retention_days": 1, "max_rules": 7}`))
 		edit := func(states ...*state) {
 			for range random.IntN(6) {
 				name, n := fmt.Sprint("g", random.IntN(3)), 100+random.IntN(3)
 				change := []Change{
 					put("n", name, fmt.Sprint(n), 1), {DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "n", Name: name}},
 					configure("a", fmt.Sprintf(`{"retention_days": %d}`, n)), configure("a", fmt.Sprintf(`{"max_rules": %d}`, n)),
-					configure("a", `{"max_rules": null}`),
-				}[random.IntN(5)]
+					configure("a", `{"max_rules": null}`), configure("a", `{"retention_days": null}`),
+					configure(tenant.Template, fmt.Sprintf(`{"retention_days": %d}`, n)),
+				}[random.IntN(map[bool]int{true: 7, false: 4}[states[0] == p.first])]
 				for _, s := range states {
 					p.do(s, change)
 				}
@@ -236,7 +239,7 @@ func TestAPromotedTenantEndsWithTheEditsOfBothClusters(t *testing.T) {
 		y.Copied.AsOf = asOf
 		p.do(p.first, Change{Regions: &RegionChange{Yield: []Yield{y}}})
 		for range 2 {
-			for _, c := range p.first.bequest(y).Changes("a", p.now) {
+			for _, c := range p.first.bequest(y).Changes("a", p.standby.defaultsOf("a"), p.now) {
 				if err := p.try(p.standby, c); err != nil {
 					require.ErrorContains(t, err, ErrConflict.Error())
 				}
@@ -254,7 +257,7 @@ func TestWhatQuietsTheOldClusterAfterAPromotionIsNotInherited(t *testing.T) {
 	p.do(p.standby, Change{Regions: &RegionChange{Promote: &Promote{At: p.now + 1}}})
 	y := YieldTo("a", 0, p.standby.Tenants["a"].Region)
 	p.do(p.first, Change{DeleteGroups: &DeleteGroups{Tenant: "a"}}, Change{Regions: &RegionChange{Yield: []Yield{y}}})
-	require.Empty(t, p.first.bequest(y).Changes("a", p.now))
+	require.Empty(t, p.first.bequest(y).Changes("a", p.standby.defaultsOf("a"), p.now))
 }
 
 // E200.
@@ -275,4 +278,20 @@ func TestACopyExpiresNoPointThatARaisedRetentionMayKeep(t *testing.T) {
 		require.True(t, mayExpireAt(5*time.Second))
 		require.False(t, mayExpireAt(time.Hour))
 	})
+}
+
+// G249.
+func TestTokensThatWereAdoptedInTheOldClusterAreNotSuspendedByItsRevocation(t *testing.T) {
+	p := newRegionPair(t)
+	madeBy := func(id, maker string) Change { return Change{Grant: &Token{ID: id, Tenant: "a", MadeBy: maker}} }
+	p.do(p.first, grantOf("left"), grantOf("heir"), madeBy("adopted", "left"), madeBy("child", "adopted"), madeBy("orphan", "left"))
+	p.copy()
+	p.do(p.first, Change{AdoptTokens: &AdoptTokens{IDs: []string{"adopted"}, MadeBy: "heir"}}, Change{Revoke: "left"})
+	old, next, all := &Catalog{state: p.first}, &Catalog{state: p.standby}, func(string) bool { return true }
+	p.do(p.standby, next.LackedRevocations(old.Revocations(), all)...)
+	for range 2 {
+		p.do(p.standby, next.LackedAdoptions(old.Makers(all), all)...)
+	}
+	require.Equal(t, p.first.Tokens, p.standby.Tokens)
+	require.Empty(t, next.LackedAdoptions(old.Makers(all), all))
 }

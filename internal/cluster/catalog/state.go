@@ -69,6 +69,8 @@ type Snapshot struct {
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// Link leads to the cluster that this one follows, from cluster version 11. It holds a secret.
 	Link *Link `json:"link,omitempty"`
+	// TemplateEdits, from cluster version 12, are to the template what a tenant's Edits are to that.
+	TemplateEdits tenant.Edits `json:"template_edits,omitempty"`
 	// Epoch, from cluster version 12, is the latest that any tenant or Run has been given.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.

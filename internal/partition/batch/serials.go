@@ -13,7 +13,7 @@ import (
 // numbers are consecutive, and a few bytes name them all.
 func (p *Batch) AppendBySerial(dst []byte, serials []uint64) []byte {
 	if p.Stamped {
-		dst = Stamp{Generation: p.Stamp.Generation, Source: p.Stamp.Source, Epoch: p.Stamp.Epoch}.Append(dst) // The rest is only for the leader.
+		dst = Stamp{Generation: p.Stamp.Generation, Source: p.Stamp.Source, Epoch: p.Stamp.Epoch, Gap: p.Stamp.Gap}.Append(dst) // The rest is only for the leader.
 	}
 	dst = appendHeader(dst, bySerial, p.Tenant, p.ShardSize, p.Sender, len(serials))
 	var next uint64

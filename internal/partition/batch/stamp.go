@@ -12,6 +12,8 @@ const (
 	stampedWithSource = 8
 	// inEpoch, from cluster version 12, precedes an epoch and then one of the above.
 	inEpoch = 16
+	// inGap is inEpoch with a Gap after the epoch.
+	inGap = 17
 )
 
 // A Stamp says what the sender of a batch took its tenant to be.
@@ -25,11 +27,15 @@ type Stamp struct {
 	Source uint32
 	// Epoch is tenant.Tenant.Epoch, which is 0 before cluster version 12.
 	Epoch uint64
+	// Gap is tenant.Tenant.GapTerm for points that were not made by rules. It needs an Epoch.
+	Gap uint64
 }
 
 // Append appends the stamp to dst. The batch must come next.
 func (s Stamp) Append(dst []byte) []byte {
-	if s.Epoch != 0 {
+	if s.Gap != 0 {
+		dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, inGap), s.Epoch), s.Gap)
+	} else if s.Epoch != 0 {
 		dst = binary.AppendUvarint(append(dst, inEpoch), s.Epoch)
 	}
 	if s.Source == 0 {
@@ -47,6 +53,8 @@ func cutStamp(data []byte) (s Stamp, rest []byte, found bool) {
 	kind := r.Byte()
 	if kind == inEpoch {
 		s.Epoch, kind = r.Uvarint(), r.Byte()
+	} else if kind == inGap {
+		s.Epoch, s.Gap, kind = r.Uvarint(), r.Uvarint(), r.Byte()
 	}
 	if kind == stampedWithSource {
 		s.Source = r.Uint32()

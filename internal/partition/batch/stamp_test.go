@@ -31,7 +31,7 @@ func TestAStampedBatchKeepsItsGenerationWhenItIsShortened(t *testing.T) {
 
 func TestABatchKeepsItsEpochWhenItIsShortened(t *testing.T) {
 	series := []model.Series{{ID: model.SeriesID{Hi: 1}, Points: []model.Point{{T: 1, V: 2}}}}
-	for _, stamp := range []Stamp{{Epoch: 1 << 40}, {Generation: 3, Source: 7, Epoch: 1}} {
+	for _, stamp := range []Stamp{{Epoch: 1 << 40}, {Generation: 3, Source: 7, Epoch: 1}, {Source: 7, Epoch: 2, Gap: 3}} {
 		data := Append(stamp.Append(nil), "a", 8, 0, series)
 		require.NoError(t, CheckVersion(data))
 		var p Batch

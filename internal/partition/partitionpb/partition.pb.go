@@ -401,6 +401,67 @@ func (x *LeastEpochsEntry) GetTenants() []*LeastEpoch {
 	return nil
 }
 
+// A GapWrite is the oldest timestamp that a tenant has been written since the promotion that gave it a term.
+type GapWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Oldest        int64                  `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GapWrite) Reset() {
+	*x = GapWrite{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GapWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GapWrite) ProtoMessage() {}
+
+func (x *GapWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GapWrite.ProtoReflect.Descriptor instead.
+func (*GapWrite) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GapWrite) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *GapWrite) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GapWrite) GetOldest() int64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 // A SaveEntry records that the partition's dashboards and silences are about to be saved in the bucket.
 type SaveEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +475,7 @@ type SaveEntry struct {
 
 func (x *SaveEntry) Reset() {
 	*x = SaveEntry{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +487,7 @@ func (x *SaveEntry) String() string {
 func (*SaveEntry) ProtoMessage() {}
 
 func (x *SaveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +500,7 @@ func (x *SaveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveEntry.ProtoReflect.Descriptor instead.
 func (*SaveEntry) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SaveEntry) GetMark() uint64 {
@@ -475,7 +536,7 @@ type RecoveryEntry struct {
 
 func (x *RecoveryEntry) Reset() {
 	*x = RecoveryEntry{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +548,7 @@ func (x *RecoveryEntry) String() string {
 func (*RecoveryEntry) ProtoMessage() {}
 
 func (x *RecoveryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +561,7 @@ func (x *RecoveryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryEntry.ProtoReflect.Descriptor instead.
 func (*RecoveryEntry) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryEntry) GetAt() int64 {
@@ -552,7 +613,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +625,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +638,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fence) GetTenant() string {
@@ -619,7 +680,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +692,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[9]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +705,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Leap) GetFrom() int64 {
@@ -689,6 +750,8 @@ type Snapshot struct {
 	Epochs []uint64 `protobuf:"varint,26,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// From cluster version 12, sorted by tenant.
 	LeastEpochs []*LeastEpoch `protobuf:"bytes,27,rep,name=least_epochs,json=leastEpochs,proto3" json:"least_epochs,omitempty"`
+	// From cluster version 12, sorted by tenant.
+	GapWrites []*GapWrite `protobuf:"bytes,40,rep,name=gap_writes,json=gapWrites,proto3" json:"gap_writes,omitempty"`
 	// Empty before cluster version 9.
 	History       []byte `protobuf:"bytes,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -697,7 +760,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +772,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[10]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +785,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -837,6 +900,13 @@ func (x *Snapshot) GetLeastEpochs() []*LeastEpoch {
 	return nil
 }
 
+func (x *Snapshot) GetGapWrites() []*GapWrite {
+	if x != nil {
+		return x.GapWrites
+	}
+	return nil
+}
+
 func (x *Snapshot) GetHistory() []byte {
 	if x != nil {
 		return x.History
@@ -878,7 +948,11 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\"L\n" +
 	"\x10LeastEpochsEntry\x128\n" +
-	"\atenants\x18\x01 \x03(\v2\x1e.tidemark.partition.LeastEpochR\atenants\";\n" +
+	"\atenants\x18\x01 \x03(\v2\x1e.tidemark.partition.LeastEpochR\atenants\"N\n" +
+	"\bGapWrite\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x03R\x06oldest\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\"\x93\x01\n" +
@@ -897,7 +971,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06spread\x18\x04 \x01(\x03R\x06spread\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe2\x04\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x9f\x05\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -918,7 +992,9 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\frecovered_at\x18\x16 \x01(\x03R\vrecoveredAt\x12\x1a\n" +
 	"\bdeleters\x18\x19 \x03(\fR\bdeleters\x12\x16\n" +
 	"\x06epochs\x18\x1a \x03(\x04R\x06epochs\x12A\n" +
-	"\fleast_epochs\x18\x1b \x03(\v2\x1e.tidemark.partition.LeastEpochR\vleastEpochs\x12\x18\n" +
+	"\fleast_epochs\x18\x1b \x03(\v2\x1e.tidemark.partition.LeastEpochR\vleastEpochs\x12;\n" +
+	"\n" +
+	"gap_writes\x18( \x03(\v2\x1c.tidemark.partition.GapWriteR\tgapWrites\x12\x18\n" +
 	"\ahistory\x18F \x01(\fR\ahistoryB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
@@ -933,7 +1009,7 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
@@ -941,23 +1017,25 @@ var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
 	(*LeastEpoch)(nil),        // 4: tidemark.partition.LeastEpoch
 	(*LeastEpochsEntry)(nil),  // 5: tidemark.partition.LeastEpochsEntry
-	(*SaveEntry)(nil),         // 6: tidemark.partition.SaveEntry
-	(*RecoveryEntry)(nil),     // 7: tidemark.partition.RecoveryEntry
-	(*Fence)(nil),             // 8: tidemark.partition.Fence
-	(*Leap)(nil),              // 9: tidemark.partition.Leap
-	(*Snapshot)(nil),          // 10: tidemark.partition.Snapshot
+	(*GapWrite)(nil),          // 6: tidemark.partition.GapWrite
+	(*SaveEntry)(nil),         // 7: tidemark.partition.SaveEntry
+	(*RecoveryEntry)(nil),     // 8: tidemark.partition.RecoveryEntry
+	(*Fence)(nil),             // 9: tidemark.partition.Fence
+	(*Leap)(nil),              // 10: tidemark.partition.Leap
+	(*Snapshot)(nil),          // 11: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	4, // 0: tidemark.partition.LeastEpochsEntry.tenants:type_name -> tidemark.partition.LeastEpoch
-	8, // 1: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
-	3, // 2: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
-	9, // 3: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
-	4, // 4: tidemark.partition.Snapshot.least_epochs:type_name -> tidemark.partition.LeastEpoch
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4,  // 0: tidemark.partition.LeastEpochsEntry.tenants:type_name -> tidemark.partition.LeastEpoch
+	9,  // 1: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	3,  // 2: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
+	10, // 3: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
+	4,  // 4: tidemark.partition.Snapshot.least_epochs:type_name -> tidemark.partition.LeastEpoch
+	6,  // 5: tidemark.partition.Snapshot.gap_writes:type_name -> tidemark.partition.GapWrite
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_partitionpb_partition_proto_init() }
@@ -971,7 +1049,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
