@@ -117,12 +117,19 @@ func (r *restore) pinInherited(t *tenant.Tenant, changes tenant.Overrides) error
 				continue // Each cluster's operator says where alerts go by default.
 			}
 		}
-		isWanted := !r.lineages[tenant.Template].isSame || namesSeries(name)
+		isWanted := namesSeries(name) || !(r.lineages[tenant.Template].isSame || r.followsEditedDefault(t.ID, name))
 		if isWanted && t.Overrides[name] == nil && !r.defaults.Has(name, value) {
 			changes[name] = value
 		}
 	}
 	return nil
+}
+
+// followsEditedDefault reports whether an earlier run has left a tenant to a default, which somebody has changed since.
+func (r *restore) followsEditedDefault(id, name string) bool {
+	item, defaults := catalog.SettingItem(name), r.lineages[tenant.Template].baseline
+	return defaults != nil && r.lineages[id].baseline != nil && r.here.Tenants[id].Overrides[name] == nil &&
+		r.here.SumsOf(tenant.Template)[item] != defaults[item]
 }
 
 // takesTemplate reports whether the cluster is to get the backup's defaults. Another cluster's would reconfigure the tenants
@@ -165,8 +172,10 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	if len(tenants) > 0 {
 		r.spareDropRules(tenant.Template, o, r.catalog.Template().MetricRelabelConfigs, here.MetricRelabelConfigs)
 	}
-	_, err := r.change(ctx, tenant.Template, o)
-	return err
+	if _, err := r.change(ctx, tenant.Template, o); err != nil {
+		return err
+	}
+	return r.saveSettingsBaseline(ctx, tenant.Template)
 }
 
 // restoreSettings gives a tenant its settings from the backup. If it already has a larger
@@ -223,6 +232,7 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (tenant
 		r.note(func() { delete(r.configured, t.ID) })
 	}
 	if err == nil {
+		err = r.saveSettingsBaseline(ctx, t.ID)
 		r.noteNaming(ctx, t.ID, now)
 	}
 	return now, err
