@@ -139,7 +139,7 @@ func (s *share) remember(id string, f *followed) {
 // mirrorRevocations must precede the documents. Those only take a token away, and leave no record of it.
 func (s *share) mirrorRevocations(ctx context.Context, r *round) error {
 	isCopy := func(id string) bool { return r.tenants[id] != nil }
-	return s.cfg.applyAll(ctx, s.cfg.Catalog.LackedRevocations(catalog.Revocations{Tokens: r.answer.Revoked}, isCopy))
+	return s.cfg.applyAll(ctx, s.cfg.Catalog.LackedRevocations(catalog.Revocations{Tokens: r.answer.Revoked}, false, isCopy))
 }
 
 func (s *share) deleteTenant(ctx context.Context, t *tenant.Tenant) error {

@@ -27,7 +27,7 @@ func (o *takeover) inheritTokens(ctx context.Context) error {
 	if err := o.cfg.applyAll(ctx, grants); err != nil {
 		return err
 	}
-	if err := o.cfg.applyAll(ctx, o.cfg.Catalog.LackedRevocations(o.answer.Revoked, isShared)); err != nil {
+	if err := o.cfg.applyAll(ctx, o.cfg.Catalog.LackedRevocations(o.answer.Revoked, o.sharesAll, isShared)); err != nil {
 		return err
 	}
 	// Each turn frees the tokens whose makers the last one has freed.

@@ -22,8 +22,10 @@ import (
 type takeover struct {
 	*peer
 	promoted []*tenant.Tenant
-	answer   yieldAnswer
-	states   oldStates
+	// sharesAll is the request's All.
+	sharesAll bool
+	answer    yieldAnswer
+	states    oldStates
 	// failed has why the gaps of some tenants cannot end yet.
 	failed map[string]error
 	// filled outlasts the attempt. It has the term of each tenant that has all points, and whose gap stays for another reason.
@@ -97,8 +99,14 @@ func (p *peer) lookForUnseen(ctx context.Context) {
 		if hello, err := p.greet(ctx, *link); err != nil || hello.Cluster != p.id || len(hello.Tenants) > 0 {
 			return
 		}
+	} else if p.awaitsYield(link) {
+		return // The mark has ended, but the yield must know that all tenants were followed.
 	}
 	_ = p.change(ctx, catalog.RegionChange{Seen: link.UnseenUntil}) // The next round tries again.
+}
+
+func (p *peer) awaitsYield(link *catalog.Link) bool {
+	return len(link.Deleted)+len(p.cfg.Catalog.TenantsWhere(func(t *tenant.Tenant) bool { return wasPromotedFrom(t, p.id) })) > 0
 }
 
 // askToYield also asks for the tenants that have been deleted here since their promotion. That the old cluster is gone is no error.
@@ -108,6 +116,7 @@ func (o *takeover) askToYield(ctx context.Context, share int) (hasAnswer bool, _
 		return false, nil
 	}
 	request := yieldRequest{Cluster: o.id, From: uint64(c.Cluster().ID), All: link.UnseenUntil != 0}
+	o.sharesAll = request.All
 	var deleted []string
 	for id, y := range link.Deleted {
 		if catalog.ShareOf(id) == share {

@@ -48,7 +48,7 @@ func (s *Source) Yield(ctx context.Context, body []byte) ([]byte, error) {
 			yielded, asked[t.ID] = append(yielded, t), y
 		}
 	}
-	if err := s.cfg.applyAll(ctx, c.LackedRevocations(r.Revoked, func(id string) bool { return id == "" || asked[id].Tenant != "" })); err != nil {
+	if err := s.cfg.applyAll(ctx, c.LackedRevocations(r.Revoked, r.All, func(id string) bool { return id == "" || asked[id].Tenant != "" })); err != nil {
 		return nil, err
 	}
 	unfenced, copiedAsOf := s.cfg.fence(ctx, yielded), map[string]int64{}

@@ -100,6 +100,24 @@ func playHostsOfATakeover(t *testing.T, endWait func(_ *tenant.Tenant, now int64
 	})
 }
 
+// G250. The host's points of a minute come only with the old cluster, while the alert on their records is pending.
+func TestRecordsOfATakeoversGapPageNobodyOnceThatIsFilled(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newFollowedWorld(t, `{record: seen, expr: 'sum(count_over_time(up[10s])) or vector(0)'}`)
+		w.sendUnended(`up{host="a"}`, 1, 0, 400)
+		w.sendUnended(`up{host="a"}`, 1, 460, 2000)
+		w.runTo(330)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: Thin, expr: 'avg_over_time(seen[5m]) < 9', for: 2m}]}`, 1)
+		heard := w.promoteAt(390, 401) + w.runTo(540)
+		w.sendUnended(`up{host="a"}`, 1, 400, 460)
+		filled := *w.restored.Load()
+		filled.Region.Handover = tenant.Handover{At: filled.Region.PromotedAt, To: w.epoch + 540_000}
+		filled.Region.PromotedAt = 0
+		w.restored.Store(&filled)
+		assert.NotContains(t, heard+w.runTo(1200), ": Thin{} fires")
+	})
+}
+
 // sendUnended leaves no stale marker.
 func (w *restoredWorld) sendUnended(series string, v float64, from, to int64) {
 	metric, err := query.Parser().ParseMetric(series)

@@ -305,6 +305,9 @@ func (j *holeJudge) gapsRead(
 func (j *holeJudge) gapsOf(
 	ctx context.Context, d dependence, outage watermark.Span, alert model.Labels,
 ) (gaps []watermark.Span, _ error) {
+	if o := j.Takeover; j.isOfTakeover && o.FilledAt != 0 && d.throughRecords {
+		return []watermark.Span{{From: o.From, To: o.FilledAt}}, nil
+	}
 	answer, err := j.ask(ctx, gapQuery{"count(" + d.selector + ")", j.at, outage})
 	if j.isOfTakeover && !answer.isKnown {
 		return []watermark.Span{j.Takeover.Span}, err

@@ -19,6 +19,9 @@ type Takeover struct {
 	PromotedAt int64
 	// AwaitedUntil is the end of the gap of a series that has not come over.
 	AwaitedUntil int64
+	// FilledAt, unless it is 0, is when the old cluster filled in its points, after rules had recorded without them. The series then show
+	// no gap, but their records are still short.
+	FilledAt int64
 	// CannotAsk, before cluster version 12, has every series lack the whole Span.
 	CannotAsk bool
 }
@@ -26,12 +29,12 @@ type Takeover struct {
 // ofTakeover returns a judge whose only outage is the takeover, or nil if a window is too far from that.
 func (j *holeJudge) ofTakeover(window int64) *holeJudge {
 	o := j.Takeover
-	if o.To == 0 || window < o.From || window > o.AwaitedUntil+mostHeld {
+	if o.To == 0 || window < o.From || window > max(o.AwaitedUntil, o.FilledAt)+mostHeld {
 		return nil
 	}
 	if j.takeover == nil {
 		j.takeover = &holeJudge{Holes: j.Holes, store: j.store, rule: j.rule, at: j.at, early: j.early, isOfTakeover: true}
-		j.takeover.Outages = []watermark.Span{{From: o.From, To: o.AwaitedUntil}}
+		j.takeover.Outages = []watermark.Span{{From: o.From, To: max(o.AwaitedUntil, o.FilledAt)}}
 	}
 	return j.takeover
 }

@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 ## How it showed
 
-A test of the fix for E506 found it, before any release. During a cut a series was deleted at the old cluster. After the promotion it was imported again at the new one. When the old cluster returned, the import was deleted, and answers were complete.
+An outside test of 83ec5e3e found it, in the fix for E506. During a cut a series was deleted at the old cluster. After the promotion it was imported again at the new one. When the old cluster returned, the import was deleted, and answers were complete.
 
 ## The cause
 

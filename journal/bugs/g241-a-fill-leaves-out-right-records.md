@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 ## How it showed
 
-A test of the fix for E192 found it, before any release. The old cluster had recorded rightly during the cut. The promoted one evaluated that time without its samples, and the fill then left the right records out.
+An outside test of 83ec5e3e found it, in the fix for E192. The old cluster had recorded rightly during the cut. The promoted one evaluated that time without its samples, and the fill then left the right records out.
 
 ## The cause
 

@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 ## How it showed
 
-A test of the fix for E506 found it, before any release. A tenant's own retention had just been unset, so that it went by the first cluster's default of 400 days. After a planned promotion it had the standby's default of 30, and lost its history.
+An outside test of 83ec5e3e found it, in the fix for E506. A tenant's own retention had just been unset, so that it went by the first cluster's default of 400 days. After a planned promotion it had the standby's default of 30, and lost its history.
 
 ## The cause
 

@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 ## How it showed
 
-A reader of the fix for E506 found it, before any release. One `apply` can make that many.
+An outside test of 83ec5e3e found it, by reading the fix for E506. One `apply` can make that many.
 
 ## The cause
 

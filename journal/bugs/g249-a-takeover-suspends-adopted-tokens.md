@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 ## How it showed
 
-A reader of the fix for E506 found it, before any release. During a cut somebody adopts a leaver's tokens, and revokes the leaver's. After the takeover the senders get 503.
+An outside test of 83ec5e3e found it, by reading the fix for E506. During a cut somebody adopts a leaver's tokens, and revokes the leaver's. After the takeover the senders get 503.
 
 ## The cause
 

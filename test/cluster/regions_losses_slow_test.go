@@ -226,6 +226,22 @@ func TestAnInheritedDeletionSparesWhatTheNewClusterHasAcknowledged(t *testing.T)
 	require.False(t, answer.Tidemark.Complete)
 }
 
+// G252.
+func TestRevocationsAreInheritedAlsoOnceTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	r := startTwoRegions(t)
+	ofNoTenant := issue(t, r.old.url, "unborn", "read")
+	r.follow()
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, r.next.readsWith(ofNoTenant)) })
+	r.cut()
+	r.old.must("DELETE", "/admin/tokens/"+ofNoTenant.ID, "")
+	r.nextShell.run(t, "promote", 0)
+	r.nextShell.run(t, fmt.Sprint("tenant set _default loss_accepted_until=", time.Now().Unix()), 0)
+	time.Sleep(2 * time.Second) // The link is to have looked at that.
+	r.heal()
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusUnauthorized, r.next.readsWith(ofNoTenant)) })
+}
+
 // E207, E524.
 func TestANodeThatMissesAPromotionAcknowledgesNothingAfterTheGap(t *testing.T) {
 	t.Parallel()

@@ -169,11 +169,11 @@ func (c *Catalog) Revocations() Revocations {
 }
 
 // LackedRevocations returns the changes that repeat another cluster's, for the tokens of some tenants. The empty name stands for the
-// administrators, and for the people.
-func (c *Catalog) LackedRevocations(other Revocations, isShared func(id string) bool) []Change {
+// administrators, and for the people. If the clusters share all tenants, they also share the names that have none yet.
+func (c *Catalog) LackedRevocations(other Revocations, sharesAll bool, isShared func(id string) bool) []Change {
 	return read(c, func(s *state) (all []Change) {
 		for _, id := range other.Tokens {
-			if token, isLive := s.Tokens[id]; isLive && isShared(token.Tenant) {
+			if token, isLive := s.Tokens[id]; isLive && (isShared(token.Tenant) || (sharesAll && s.tenants[token.Tenant] == nil)) {
 				all = append(all, Change{Revoke: id})
 			}
 		}

@@ -288,7 +288,7 @@ func TestTokensThatWereAdoptedInTheOldClusterAreNotSuspendedByItsRevocation(t *t
 	p.copy()
 	p.do(p.first, Change{AdoptTokens: &AdoptTokens{IDs: []string{"adopted"}, MadeBy: "heir"}}, Change{Revoke: "left"})
 	old, next, all := &Catalog{state: p.first}, &Catalog{state: p.standby}, func(string) bool { return true }
-	p.do(p.standby, next.LackedRevocations(old.Revocations(), all)...)
+	p.do(p.standby, next.LackedRevocations(old.Revocations(), true, all)...)
 	for range 2 {
 		p.do(p.standby, next.LackedAdoptions(old.Makers(all), all)...)
 	}
