@@ -50,6 +50,10 @@ func withoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 		if record.Region = (tenant.Region{LostAt: max(r.LostAt, r.PeerGapAt, r.PromotedAt, r.Handover.At)}); r.Standby {
 			record.Region.LostAt = max(record.Region.LostAt, r.Began, c.Copied(id).AsOf)
 		}
+		// It lacks them up to the present, like a tenant with an open gap.
+		if r.Standby || r.PromotedAt != 0 {
+			record.Region.PromotedAt = record.Region.LostAt
+		}
 		snapshot.Tenants[id] = record
 	}
 	return snapshot

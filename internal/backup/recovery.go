@@ -53,6 +53,9 @@ func (r *restore) restoreMark(ctx context.Context, t *tenant.Tenant) error {
 			}
 			at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), t.Region.LostAt, ownLoss)
 		})
+		if t.HasGap() {
+			at = max(at, r.Began.UnixMilli())
+		}
 		if gap, ok := t.GapSinceBackup(); ok && !t.Settings.AcceptsLoss(gap.At) {
 			at = max(at, min(gap.To, r.Began.UnixMilli()))
 		}

@@ -242,6 +242,24 @@ func TestRevocationsAreInheritedAlsoOnceTheLossIsAccepted(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusUnauthorized, r.next.readsWith(ofNoTenant)) })
 }
 
+// G248.
+func TestABackupOfAStandbyThatIsCutOffIsMarkedUpToItsOwnTime(t *testing.T) {
+	t.Parallel()
+	r, backup := startTwoRegions(t), t.TempDir()+"/backup"
+	r.old.write(seriesAt(time.Now(), 1, "up"))
+	r.follow()
+	r.cut()
+	time.Sleep(3 * time.Second)
+	began := time.Now().Unix()
+	r.nextShell.run(t, "backup "+backup, 0)
+	target := startRegion(t, 1, 2).Nodes[0]
+	administering(target).run(t, "restore "+backup, 0)
+	restored := decode[struct {
+		LossAt int64 `json:"restored_loss_at"`
+	}](t, account{t, target.URL, "a"}.must("GET", "/admin/tenants/a", ""))
+	require.GreaterOrEqual(t, restored.LossAt, began)
+}
+
 // E207, E524.
 func TestANodeThatMissesAPromotionAcknowledgesNothingAfterTheGap(t *testing.T) {
 	t.Parallel()
