@@ -25,4 +25,5 @@ const (
 	versionUnorderedBacklogs  = 11
 	versionLookingAgain       = 12
 	versionExitedZones        = 12
+	versionDeletedTroubles    = 12
 )
