@@ -169,6 +169,10 @@ func (r recorder) without(s *model.Series, keptUntil int64) {
 		return
 	}
 	end := model.Point{T: r.group.WindowFrom(r.id, keptUntil+1) - 1, V: math.Float64frombits(value.StaleNaN)}
+	const lookback = 5 * time.Minute
+	if end.T-keptUntil > lookback.Milliseconds() {
+		return // The series has ended by itself then.
+	}
 	if at, isTaken := slices.BinarySearchFunc(s.Points, end.T, func(p model.Point, t int64) int { return cmp.Compare(p.T, t) }); !isTaken {
 		s.Points = slices.Insert(s.Points, at, end)
 	}

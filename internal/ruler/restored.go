@@ -66,7 +66,7 @@ func (s *step) takeover() rules.Takeover {
 	if t.HasGap() && a.Released == 0 {
 		o.AwaitedUntil = max(until, min(a.Since+t.Settings.Patience().Milliseconds(), s.Now()+lookAgain.Milliseconds()))
 	}
-	if filledAt := t.Region.Handover.To; t.Region.PromotedAt == 0 && filledAt > until && t.MarksRecords() {
+	if filledAt := t.Region.Handover.To; t.Region.PromotedAt == 0 && filledAt > until {
 		o.FilledAt = min(filledAt, max(until, a.Since+t.Settings.Patience().Milliseconds()))
 	}
 	o.CannotAsk = s.cfg.ClusterVersion != nil && s.cfg.ClusterVersion().WritesV11()

@@ -12,7 +12,7 @@ A takeover was judged by the gaps of the series that the records come from. The 
 
 ## The fix
 
-If the fill came after the wait for the senders, an alert that reads through records counts as lacking all the time until the fill. Its page is held for as long as its range reaches back there, unless the loss has been accepted.
+If the fill came after the wait for the senders, an alert that reads through records counts as lacking all the time until the fill. Its page is held for as long as its range reaches back there.
 
 ## The tests
 
