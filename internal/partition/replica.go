@@ -79,6 +79,7 @@ type Replica struct {
 	knownDeletions   knownDeletions
 	appliedDeletions knownDeletions
 	leastEpochs      leastEpochs
+	gapWrites        gapWrites
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 	bar      atomic.Pointer[bar]
@@ -306,6 +307,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Epochs:         r.Epochs(),
 		Deleters:       r.snapshotDeleters(),
 		LeastEpochs:    r.leastEpochs.snapshot(),
+		GapWrites:      r.gapWrites.snapshot(),
 	}
 	encodeRules := r.rules.Capture()
 	encodeMetadata, encodePagers := r.metadata.Capture(), r.pagers.Capture()
@@ -391,6 +393,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.epochs.logged.Store(new(shard.Epochs(snapshot.Epochs)))
 	r.restoreDeleters(snapshot.Deleters)
 	r.leastEpochs.raise(snapshot.LeastEpochs...)
+	for _, w := range snapshot.GapWrites {
+		r.gapWrites.note(w.Tenant, w.Term, w.Oldest)
+	}
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)
