@@ -4,7 +4,7 @@ Area: Late data
 
 Harm: Lost pages
 
-Cause: Late samples in rules
+Cause: Gaps and waits in rules
 
 **This bug is open.**
 
