@@ -14,6 +14,7 @@ No seed, load, limit or assertion did, and nothing is retried.
 | The fault runs and the package tests join the tests of real processes in one pool | Three tails become one |
 | The pool reserves as much as before, and takes up to 1.6 times its cores while the machine is calm | Lowering the reservations outright had brought failures. With this rule a crowded machine behaves as it did before, and so does one that cannot be measured |
 | Calm means under 65% of the processors, 15% of the time waiting for disks, and 75% of the memory, over two seconds | The kernel's own figure for processor pressure counts the idle-priority work as waiting, so it would never be calm. We count the time that is not `nice` |
+| The pool fills only the share of its cores that the host has granted in the last minute, and at least 45% | Added after a run of b7dc743e on a host that withheld half. All 32 cores were reserved, and six fault runs timed out |
 | Lint, the simulations, the chart and the three packages that run wholly on fake time run underneath, at idle priority | Waiting for a processor cannot fail them |
 | `make lint` fails if a test of real processes has no row in `test/pool/costs.txt` | The table went stale unnoticed |
 | The raced `TestFleets` plays each of its two settings in a process of its own | See below |

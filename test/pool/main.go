@@ -62,6 +62,10 @@ func run(ctx context.Context, o options) error {
 	if o.check {
 		return costs.checkComplete()
 	}
+	// Compiling keeps the machine busy, which shows how much of it the host grants before the first test starts.
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	machine := watchMachine(watching)
 	tests, err := compile(ctx, o.suites, func(dir string) bool { return match.MatchString(dir) && !omit.MatchString(dir) })
 	if err != nil {
 		return err
@@ -77,9 +81,7 @@ func run(ctx context.Context, o options) error {
 	}
 
 	report := newReport(os.Stdout, tests)
-	watching, stop := context.WithCancel(ctx)
-	defer stop()
-	schedule(ctx, tests, costs, o.cores, watchMachine(watching), func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
+	schedule(ctx, tests, costs, o.cores, machine, func(t test) { report.add(t, t.run(ctx, costs.subtestsOf(t), o.timeout)) })
 	err = report.close()
 	if o.record {
 		err = errors.Join(err, record(all, report.passed))

@@ -12,8 +12,9 @@ import (
 const overbooking = 1.6
 
 // schedule calls run for each test, longest first, as soon as the cores that the test needs are free. Tests of nodes leave most
-// of what they reserve idle, so a calm machine takes more. Those start one by one, for isCalm to see what each adds.
-func schedule(ctx context.Context, tests []test, costs costs, cores float64, isCalm func() bool, run func(test)) {
+// of what they reserve idle, so a calm machine takes more. Those start one by one, for the gauge to see what each adds.
+// Cores that the host withholds are not free.
+func schedule(ctx context.Context, tests []test, costs costs, cores float64, machine func() load, run func(test)) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	longestFirst := func(a, b test) int {
@@ -25,14 +26,15 @@ func schedule(ctx context.Context, tests []test, costs costs, cores float64, isC
 	defer turns.Stop()
 	for _, t := range slices.SortedFunc(slices.Values(tests), longestFirst) {
 		needs := hundredths(min(costs.coresFor(t), cores))
-		for overbooks := false; !overbooks && reserved+needs > hundredths(cores); {
+		for overbooks := false; !overbooks && reserved > 0 && reserved+needs > hundredths(cores*machine().granted); {
 			select {
 			case <-ctx.Done():
 				return
 			case freed := <-ended:
 				reserved -= freed
 			case <-turns.C:
-				overbooks = reserved+needs <= hundredths(overbooking*cores) && isCalm()
+				now := machine()
+				overbooks = now.isCalm && reserved+needs <= hundredths(overbooking*cores*now.granted)
 			}
 		}
 		reserved += needs

@@ -11,8 +11,8 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
-func TestOnlyACalmMachineIsOverbooked(t *testing.T) {
-	for calm, want := range map[bool]int{false: 10, true: 16} {
+func TestOnlyGrantedCoresAreFilledAndOnlyACalmMachineIsOverbooked(t *testing.T) {
+	for machine, want := range map[load]int{{false, 1}: 10, {true, 1}: 16, {false, 0.5}: 5, {true, 0.5}: 8} {
 		bubble.Test(t, func(t *testing.T) {
 			var tests []test
 			for i := range 40 {
@@ -26,7 +26,7 @@ func TestOnlyACalmMachineIsOverbooked(t *testing.T) {
 				running += n
 				most, ran = max(most, running), ran+max(n, 0)
 			}
-			schedule(t.Context(), tests, costs{}, 10, func() bool { return calm }, func(test) {
+			schedule(t.Context(), tests, costs{}, 10, func() load { return machine }, func(test) {
 				add(1)
 				time.Sleep(time.Minute)
 				add(-1)
@@ -41,7 +41,16 @@ func TestWorkOfLowPriorityLeavesAMachineCalm(t *testing.T) {
 	before := reading{at: time.Unix(0, 0)}
 	after := reading{at: time.Unix(1, 0), busy: 10, all: 32}
 	require.True(t, after.isCalmSince(before))
-	for _, crowded := range []reading{{after.at, 30, 32, 0, 0}, {after.at, 10, 32, 0.5, 0}, {after.at, 10, 32, 0, 0.9}} {
+	for _, crowded := range []reading{
+		{at: after.at, busy: 30, all: 32}, {at: after.at, busy: 10, all: 32, diskIO: 0.5}, {at: after.at, busy: 10, all: 32, memory: 0.9},
+	} {
 		require.False(t, crowded.isCalmSince(before), crowded)
 	}
+}
+
+func TestTimeThatTheHostWithholdsIsNotGranted(t *testing.T) {
+	before := reading{wanted: 100, stolen: 90}
+	require.Equal(t, 1.0, before.grantedSince(before))
+	require.Equal(t, 0.75, reading{wanted: 132, stolen: 98}.grantedSince(before))
+	require.Equal(t, leastGranted, reading{wanted: 132, stolen: 122}.grantedSince(before))
 }
