@@ -37,17 +37,22 @@ The judge now keeps a series' last twelve samples with their start times, and co
 
 The oracle of Datadog's Agents in `test/cluster` then showed that an Agent which begins and ceases to add its host's tags returns after one flush. That difference needs no three points in a row.
 
+## What an outside test found
+
+We had taken it for granted that a verdict costs nothing, and made the judge eager. It did cost something wherever a half could not be had or was not understood: [before finalizing](bugs/g228-before-finalizing-a-stray-sample-cost-five-minutes.md), [at a limit](bugs/g221-a-stray-sample-shut-out-a-running-series.md), [in an export](bugs/g226-one-stray-sample-stopped-an-export.md) and [in a rule's rate](bugs/g222-a-rule-saw-half-the-rate-of-a-survivor.md). The oracle ran only at version 12 and without limits, and had no writers [on one clock](bugs/g220-two-writers-on-one-clock-mixed.md).
+
 ## What it costs
 
 - One more series for each second writer, and a selection that has one is read as pairs are: without a rule's kept windows or the cache of results.
 - A series whose variant is its last one costs a comparison, as before. Its first write to a new leader costs one more lookup. Neither was timed.
 - A batch with a second writer is proposed alone, as it was when it lost points. The shard is read only for points that are older than the last twelve.
-- Remote read has no room for a mark, so it gets 503 for such a range unless it names a sender. So does an export.
+- Remote read has no room for a mark, so it gets 422 for such a range unless it names a sender.
 - A contest takes up to 1,536 bytes, for 1,024.
 
 ## What is left
 
 - The first switch, and turns over five minutes apart: [E508](bugs/e508-two-senders-still-mix-in-one-series.md).
+- A resharding [mixes one switch again](bugs/g224-a-resharding-mixes-two-writers-again.md).
 - A failover within five minutes of a takeover sends the new holder apart for five more.
 - After a failover, the holder's second value for a millisecond that lies in another half is stored, unless that half's writer has been heard since. Answers are marked.
 - The buckets of two writers' histograms are judged one by one, so they may have different holders.

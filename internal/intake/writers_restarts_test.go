@@ -4,11 +4,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // restartEvery has all writers report one process, whose counter begins again after each life.
@@ -133,5 +139,38 @@ func TestAProcessMayRestartUnderOneVariant(t *testing.T) {
 			h.stream(0, at, at+1, second, 1, h.random.Int64N(lag))
 		}
 		h.requireNoneApart(t)
+	})
+}
+
+func TestWritersStayApartThroughAResharding(t *testing.T) {
+	if knownbug.Open(t, "G224", "they are mixed again") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		narrow := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
+		h := &writerHistory{cluster: c, likeness: likenesses()["field"], id: "team", began: time.Now().Add(-time.Minute).UnixMilli(), value: ownCounters}
+		h.line = func(writer int, ms int64, v float64) (lines string) {
+			for host := range 20 {
+				lines += fmt.Sprintf([]string{"all_jobs,host=%d count=%f %d\n", "all,host=%d jobs_count=%f %d\n"}[writer], host, v, ms)
+			}
+			return lines
+		}
+		wide := *narrow
+		wide.Layout = tenant.NewLayout(wide.ID, seed, partitions, tenant.FirstSpan(2), tenant.Span{From: h.began + 10*second, ShardSize: 9})
+		c.change(func() { c.tenants[wide.ID] = &wide })
+		for i := range 20 {
+			h.send(sending{points: []written{{i % 2, int64(i) * second}}}).is(t, http.StatusNoContent, "")
+		}
+		set, err := c.nodes[2].store.Select(t.Context(), shard.Selection{
+			Tenant: h.id, Partitions: wide.Layout.Partitions(), MinT: h.began + second, MaxT: h.began + minute, ReplicaLabel: "__replica__",
+			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__replica__", "")},
+		})
+		require.NoError(t, err)
+		defer set.Close()
+		for i := range set.Len() {
+			var samples shard.Samples
+			require.NoError(t, set.Read(t.Context(), i, &samples))
+			require.False(t, slices.ContainsFunc(samples.V, func(v float64) bool { return v < 2e7 }), "they are mixed again")
+		}
 	})
 }

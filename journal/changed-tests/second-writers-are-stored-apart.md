@@ -14,4 +14,11 @@ These tests wanted a series' second writer to get 400. [That lost samples](../se
 
 ## The second reader's verdict
 
-None yet.
+Not as strict, as first landed. For a finalized cluster without limits the oracle was stricter, and the changes in `test/cluster` and `internal/intake/variant` were as strict or stricter. But four things had gone unchecked, and all were broken. The tests in the second column were added for that, and have had no second reading.
+
+| Unchecked | Now |
+|---|---|
+| A rollback after one sample, at version 11 and at a limit | `TestNoSuccessorLosesASampleAtALimitOrBeforeTheUpgradeIsFinalized` |
+| That a survivor's writes are taken at its third, where writers are still refused | `TestNoWriterIsStoredApartUntilTheUpgradeIsFinalized`, which had wanted 400 from the second switch |
+| The rate across a takeover | `TestARuleSeesOneRateAsASurvivorIsGivenItsSeries` |
+| Writers with equal times throughout | `TestWritersWithTheSameTimesSettleOnOne` |
