@@ -25,9 +25,10 @@ import (
 type Neighbours interface {
 	// Here returns the tenant's partitions that may be read on this node.
 	Here() []model.Partition
-	// FetchUp returns, for a series in some partition, its target's up from the partitions near it that are not Here. Its
-	// error is that of the read.
-	FetchUp(model.Partition, WitnessSearch) ([]pair.Witness, error)
+	// FetchUp returns a target's up from all partitions that are not Here. Its error is that of the read.
+	FetchUp(WitnessSearch) ([]pair.Witness, error)
+	// MayBeSplit reports whether a series may have some of its points of a span in another partition, after a resharding.
+	MayBeSplit(pair.Span) bool
 	// FetchSiblings reads all partitions. It returns nil if the metric has too many series, and the answer then says so.
 	FetchSiblings(WitnessSearch, Effort) (*pair.Siblings, error)
 	// NoteUnreadable has FetchUp ask for the partitions here too, since this node has failed to read witnesses in them.
@@ -147,7 +148,7 @@ func (set *Set) ReadInstants(ctx context.Context, i int, steps pair.Steps, buffe
 		return p, err
 	}
 	if changes := p.Changes(minT); len(changes) > 0 {
-		err = set.pairs.witnesses().TellScrapes(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, changes)
+		err = set.pairs.witnesses().TellScrapes(ctx, Subject{p, set.Labels(i, nil)}, changes)
 	}
 	return p, err
 }
@@ -155,9 +156,9 @@ func (set *Set) ReadInstants(ctx context.Context, i int, steps pair.Steps, buffe
 // ReadWindows is ReadSteps for the windows of a range function, and for a series that MayHaveAPartner.
 func (set *Set) ReadWindows(ctx context.Context, i int, steps pair.Steps, buffer *Samples) (*pair.Pair, error) {
 	p, minT, err := set.readSteps(ctx, i, steps, buffer)
-	if err == nil && minT != allSteady && p.NeedsLead(minT, steps.Function) {
+	if err == nil && minT != allSteady && p.NeedsLead(minT) {
 		asked := pair.Span{MinT: set.f.sel.MinT, MaxT: set.f.sel.MaxT}
-		err = set.pairs.witnesses().TellLead(ctx, Subject{p, set.Labels(i, nil), set.Partition(i)}, asked)
+		err = set.pairs.witnesses().TellLead(ctx, Subject{p, set.Labels(i, nil)}, asked)
 	}
 	return p, err
 }
@@ -165,8 +166,7 @@ func (set *Set) ReadWindows(ctx context.Context, i int, steps pair.Steps, buffer
 // A Subject is a series that needs witnesses.
 type Subject struct {
 	*pair.Pair
-	Labels    model.Labels
-	Partition model.Partition
+	Labels model.Labels
 }
 
 func (s Subject) metric() string { return string(s.Labels.Get(model.MetricName)) }
@@ -203,12 +203,16 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 
 // TellLead gives a series that pair.Pair.NeedsLead its lead in a span.
 func (w *Witnesses) TellLead(ctx context.Context, s Subject, span pair.Span) error {
-	span.MinT = pair.Before(span.MinT, pair.History)
-	h, err := w.hear(ctx, s, WitnessSearch{pair.TargetOf(s.Labels), span, pair.UpMetric})
-	if err == nil && !s.IsAlone(h.found) {
-		s.Follow(h.found, h.own)
+	for _, history := range histories {
+		h, err := w.hear(ctx, s, WitnessSearch{pair.TargetOf(s.Labels), pair.Span{MinT: pair.Before(span.MinT, history), MaxT: span.MaxT}, pair.UpMetric})
+		if err != nil || s.IsAlone(h.found) {
+			return err
+		}
+		if s.Follow(h.found, h.own); !s.LeadNeedsLongHistory(span.MinT) {
+			break
+		}
 	}
-	return err
+	return nil
 }
 
 // A hearing has the witnesses that a search has found, and the indexes of those that belong to one series' target.
@@ -240,7 +244,7 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 			if !fetchesUp {
 				found, err = w.searchHere(ctx, search)
 			} else if w.neighbours != nil {
-				found, err = w.neighbours.FetchUp(s.Partition, WitnessSearch{search.Target, search.Span, pair.UpMetric})
+				found, err = w.neighbours.FetchUp(WitnessSearch{search.Target, search.Span, pair.UpMetric})
 			}
 			if err != nil {
 				return h, err
@@ -249,6 +253,9 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 			w.found.keep(h.searchSoFar, found)
 		}
 		h.found, h.own = found, s.OwnWitnesses(found, s.Labels, search.MinT, search.MaxT)
+		if !fetchesUp && w.neighbours != nil && w.neighbours.MayBeSplit(search.Span) {
+			continue
+		}
 		// Those that replace each other may all begin with the series, and know nothing of the time before.
 		if h.hasUp() || (len(h.own) >= mostWitnesses && !slices.ContainsFunc(found, func(w pair.Witness) bool { return !w.Agrees(s.Labels) })) {
 			return h, nil

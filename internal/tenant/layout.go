@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -125,18 +124,6 @@ func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 	first := (uint32(id.TargetHash()) * size) >> 16
 	offset := uint32(id.Hi>>32) % partitionsPerTarget
 	return l.order[(first+offset)%size]
-}
-
-// Near returns the partitions that are within some distance of one, in the order over which any span hashes its targets.
-func (l Layout) Near(p model.Partition, distance int) (near []model.Partition) {
-	at := slices.Index(l.order, p)
-	for _, span := range l.Spans {
-		for size, d := span.ShardSize, -distance; 0 <= at && at < size && d <= distance; d++ {
-			near = append(near, l.order[((at+d)%size+size)%size])
-		}
-	}
-	slices.Sort(near)
-	return slices.Compact(near)
 }
 
 // releaseWindow is how long, in milliseconds, old partitions are told to release series after a span has settled.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-A healthy pair's `rate` is above both servers' as a series begins or ends. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ In random histories, the sum of the old and the new series' rates over four inte
 ## The same mistake elsewhere
 
 E131 and E132. Whether a half has missed a scrape is judged by the series' own gaps. Judge it by the target's `up`, and take no gap that begins with a stale marker for a takeover.
+
+## The fix
+
+Rates now follow the target's `up`, as other functions did, so [a healthy pair is its preferred server](../a-healthy-pair-is-one-server.md).
+
+## The test
+
+`TestAHealthyPairAnswersAsItsPreferredServer` in `internal/query`, where a label changes.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-After a target's outage, a pair's `increase` reads a sample from before its range. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ That happens even if both halves hold the very same samples. In random data of t
 ## The same mistake elsewhere
 
 E130 and E132. A gap that no other half has a sample in is no takeover. The window should then be one half's, as it is.
+
+## The fix
+
+A gap in which the series has ended in each half that was running, and in which no half has made a scrape that this one missed, is [no hole](../a-healthy-pair-is-one-server.md).
+
+## The test
+
+`TestAHealthyPairAnswersAsItsPreferredServer` in `internal/query`, where the target is down.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-A healthy pair counts a series that comes and goes higher than either server. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ Both servers scrape every minute, 21 s apart, and `up` is always 1. The series l
 ## The same mistake elsewhere
 
 E130 and E131. After a stale marker that came with a successful scrape, a half lacks nothing until its next sample.
+
+## The fix
+
+A half lacks nothing after its stale marker, so [a healthy pair is its preferred server](../a-healthy-pair-is-one-server.md).
+
+## The test
+
+`TestAHealthyPairAnswersAsItsPreferredServer` in `internal/query`, where series come and go.

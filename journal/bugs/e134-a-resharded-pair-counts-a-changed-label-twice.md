@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-After a resharding, a healthy pair counts a changed label twice, and its graph is not its instant query. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ No scrape is missed, and each target has one `role` series at a time. In the ten
 ## The same mistake elsewhere
 
 `TellScrapes` and `TellLead` both use `hear`. E135 is related. Trust a local `up` only if the node has its partition for every span that the search covers.
+
+## The fix
+
+Near a resharding, a node [fetches `up`](../a-healthy-pair-is-one-server.md) even if it has found one itself.
+
+## The test
+
+`TestAHealthyPairAnswersAsItsPreferredServer` in `internal/query`, on twelve nodes and through a resharding.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-In a tenant of many partitions, a pair's answer changes with the nodes that happen to serve it. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ The data does not change, but ten askings of the same graph have 43, 24, 9, 23, 
 ## The same mistake elsewhere
 
 E134. Instant selectors fall back to siblings, and differ too for a series that comes and goes. Work out `up`'s partitions from its labels, or ask all of them.
+
+## The fix
+
+`up` is [sought in all partitions](../a-healthy-pair-is-one-server.md) that the node lacks.
+
+## The test
+
+`TestAHealthyPairAnswersAsItsPreferredServer` in `internal/query`, on twelve nodes. Half of its targets' series have pods of their own.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-A pair shows a series for five minutes after both servers have ended it, and pages. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ The first marker came with a successful scrape, so its end waits for the speaker
 ## The same mistake elsewhere
 
 A pending end should never outlast the moment at which every half's newest point is a stale marker.
+
+## The fix
+
+Once the speaker has failed, a pending end falls due an interval and a half after it was reported, unless its reporter has reached the target again by then.
+
+## The test
+
+`TestASeriesEndsOnceBothServersHaveEndedItThoughItsTargetIsDown` in `internal/query`.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-A slow pair's graph has another value than its instant query. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -30,3 +20,11 @@ Both servers scrape every five minutes. One fails two scrapes, and then the othe
 ## The same mistake elsewhere
 
 The newest steps of a refreshed panel are such first steps, so by reading it can differ from one without the cache. Read the lead with the same history as its series, or keep its windows from looking further back than was read.
+
+## The fix
+
+The lead is read with the long history whenever the short one has too few of its scrapes, as any series is.
+
+## The test
+
+`TestASlowPairsGraphIsItsSteps` in `internal/query`.

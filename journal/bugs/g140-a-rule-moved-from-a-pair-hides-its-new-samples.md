@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-Once a pair's series is continued at a longer interval, ranges stop at the handover, and alerts on them never page. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -32,3 +22,11 @@ In a shorter script, history at 15 s is imported, and a pair has taken over at 3
 Fairly sure. `Pair.choose` in `internal/shard/pair/window.go` sees that the old half is not whole, and asks `findUnbroken` (`gaps.go`). That takes the old half all the same, because `isHole` calls its open gap a hole only if another half `keepsPace`, within 1.5 times the old interval. A successor that is slower never does, however long the gap and however many samples lie in it.
 
 Fix: a gap in which another half has two or more samples, beyond `reloadsApart`, is a hole at any pace.
+
+## The fix
+
+A gap is a hole, at any pace, once another half has two samples in it that are over 45 s after its start.
+
+## The test
+
+`TestARangeGoesOnWithAHalfThatHasTakenOverAtASlowerPace` in `internal/query`.

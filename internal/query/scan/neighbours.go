@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,10 +14,6 @@ import (
 
 // A target's series are spread over two partitions, or more if they differ in a label such as pod, and a node may hold only one.
 // A series that finds too few witnesses here is put off. One request then fetches those of all such series.
-
-// mostDistance is how far from a series' partition, in the tenant's order, its up is sought. That takes in all of
-// a tenant of the default size, and keeps the nodes of a large one from each calling every other.
-const mostDistance = 4
 
 var errPutOff = errors.New("the series needs witnesses from other nodes")
 
@@ -39,10 +34,9 @@ type neighbours struct {
 	siblings map[errand]*pair.Siblings
 
 	mu sync.Mutex
-	// These are what the series that are put off need. near has the partitions to ask for each partition of theirs.
+	// These are what the series that are put off need.
 	putOff   []int
 	searches map[errand]bool
-	near     map[model.Partition][]model.Partition
 }
 
 // An errand is a search, and how far it goes.
@@ -93,27 +87,24 @@ func (n *neighbours) await(search errand) error {
 }
 
 // FetchUp implements shard.Neighbours.
-func (n *neighbours) FetchUp(p model.Partition, search shard.WitnessSearch) (found []pair.Witness, _ error) {
+func (n *neighbours) FetchUp(search shard.WitnessSearch) (found []pair.Witness, _ error) {
 	if all, ok := n.ups[search]; ok {
 		for _, w := range all {
 			found = append(found, w.Between(search.MinT, search.MaxT))
 		}
 		return found, nil
 	}
+	if !n.hasNoShard && !n.unreadable.Load() && len(n.Here()) >= len(n.x.layout.Partitions()) {
+		return nil, nil
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.near == nil {
-		n.near = map[model.Partition][]model.Partition{}
-	}
-	if !n.hasNoShard {
-		if _, ok := n.near[p]; !ok {
-			n.near[p] = slices.DeleteFunc(n.x.layout.Near(p, mostDistance), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
-		}
-		if len(n.near[p]) == 0 && !n.unreadable.Load() {
-			return nil, nil
-		}
-	}
 	return nil, n.await(errand{WitnessSearch: search})
+}
+
+// MayBeSplit implements shard.Neighbours. A partition selects a series for a while after its last point there.
+func (n *neighbours) MayBeSplit(span pair.Span) bool {
+	return n.x.tenant.Layout.Straddles(pair.Before(span.MinT, pair.History), pair.After(span.MaxT, pair.History))
 }
 
 func (n *neighbours) putOffSeries(i int) error {
@@ -149,7 +140,7 @@ func (n *neighbours) fetchSearches(ctx context.Context) error {
 	for effort := 0; effort < len(ofSiblings) && err == nil; effort++ {
 		err = n.fetchSiblings(ctx, ofSiblings[effort], shard.Effort(effort))
 	}
-	n.near, n.searches = nil, nil
+	n.searches = nil
 	return err
 }
 
@@ -158,8 +149,9 @@ func (n *neighbours) fetchUps(ctx context.Context, searches []shard.WitnessSearc
 		return nil
 	}
 	partitions := n.x.tenant.Layout.Partitions()
-	if !n.hasNoShard {
-		partitions = n.nearPartitions()
+	// A series that has a pod of its own is routed by that, so its up may be in any of them.
+	if !n.hasNoShard && !n.unreadable.Load() {
+		partitions = slices.DeleteFunc(slices.Clone(partitions), func(p model.Partition) bool { return slices.Contains(n.Here(), p) })
 	}
 	f := n.newWitnessFetch(partitions, searches)
 	err := f.fetch(ctx, n.x.lease, Slice{}, 0)
@@ -186,12 +178,4 @@ func (n *neighbours) fetchSiblings(ctx context.Context, searches []shard.Witness
 		}
 	}
 	return err
-}
-
-func (n *neighbours) nearPartitions() []model.Partition {
-	partitions := slices.Concat(slices.Collect(maps.Values(n.near))...)
-	if n.unreadable.Load() {
-		partitions = append(partitions, n.Here()...)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }

@@ -67,7 +67,7 @@ func (t *Task) steps() pair.Steps {
 // takesLead reports whether a task's windows of the cursor's series may follow the series' target.
 func (x *execution) takesLead(t *Task, c *cursor) bool {
 	takesWindows := (t.Kind == Pipeline && !t.takesInstants()) || (t.Kind == Windows && x.FollowsTargets)
-	return takesWindows && (c.set.IsPair(c.index) || (c.set.MayHaveAPartner(c.index) && !t.steps().Function.IsOfSteps()))
+	return takesWindows && (c.set.IsPair(c.index) || c.set.MayHaveAPartner(c.index))
 }
 
 // History is how far before its range a task needs the halves of pairs.

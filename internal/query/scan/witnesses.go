@@ -127,7 +127,7 @@ func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]
 	witnesses := shard.NewWitnesses(n)
 	tell := func(ctx context.Context, l model.Labels, p *pair.Pair) (bool, error) {
 		s := shard.Subject{Pair: p, Labels: l}
-		if t.Kind == Windows && p.NeedsLead(t.MinT, pair.Function{}) {
+		if t.Kind == Windows && p.NeedsLead(t.MinT) {
 			return true, witnesses.TellLead(ctx, s, pair.Span{MinT: t.MinT, MaxT: t.MaxT})
 		}
 		if changes := p.Changes(t.MinT); t.Kind != Windows && len(changes) > 0 {

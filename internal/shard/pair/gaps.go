@@ -100,7 +100,7 @@ func (p *Pair) isUsual(g gap) bool {
 
 // isHole reports whether a half has missed a scrape in a gap.
 func (p *Pair) isHole(g gap) bool {
-	if p.isUsual(g) {
+	if p.isUsual(g) || p.isShared(g) {
 		return false
 	}
 	pace, length := p.paceAt(g.time()), g.until-g.time()
@@ -109,12 +109,53 @@ func (p *Pair) isHole(g gap) bool {
 	for i := range p.halves {
 		h := &p.halves[i]
 		for r := (ref{h, countUntil(h.measured.T, g.time())}); r.at < h.hi; r = r.next() {
-			if p.mayBeStampedIn(g, r) || (isOverdue && p.keepsPace(r, g, pace)) {
+			if p.mayBeStampedIn(g, r) || (isOverdue && p.keepsPace(r, g, pace)) || g.isOutlastedBy(r) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isOutlastedBy reports whether a point is another half's second in the gap, long after any reload would have reached both.
+// That half has then taken over, at whatever pace.
+func (g gap) isOutlastedBy(r ref) bool {
+	before, follows := r.previous()
+	return r.half != g.half && follows && r.time() <= g.until && before.time() > g.time()+reloadsApart
+}
+
+// isShared reports whether the series has ended in a gap, as it does when its target is down, and no other half has made
+// a scrape that this one has missed. Another half may be the last to lose the series, and the first to have it again.
+func (p *Pair) isShared(g gap) bool {
+	endedAt, hasEnded := g.markerAfter(g.time())
+	if !hasEnded || endedAt > g.until || p.report != NoReport {
+		return false
+	}
+	pace := p.paceAt(g.time())
+	for i := range p.halves {
+		h := &p.halves[i]
+		r := ref{h, countBefore(h.measured.T, endedAt)}
+		if h == g.half {
+			continue
+		}
+		if r.at < h.hi && r.time() <= g.until {
+			if !h.hasEndedBy(r.time()-1) || r.time() <= g.until-pace {
+				return false
+			}
+		} else if r.at > 0 && h.measured.T[r.at-1] > g.time() && !h.hasEndedBy(min(g.until, p.windows.maxT)) {
+			return false // It has scraped since, and may be about to take over.
+		}
+	}
+	return true
+}
+
+// markerAfter returns the time of the half's next stored point, if that is a stale marker.
+func (h *half) markerAfter(t int64) (at int64, ok bool) {
+	next := countUntil(h.stored.T, t)
+	if next == h.stored.Len() || !h.hasEndedBy(h.stored.T[next]) {
+		return 0, false
+	}
+	return h.stored.T[next], true
 }
 
 // mayBeStampedIn reports whether another half's point in a gap may have been stamped by the target, which keeps no pace.
@@ -195,7 +236,7 @@ func (p *Pair) hasNoTakeover() bool {
 	w, h := &p.windows, &p.halves[0]
 	isOff := p.isHole
 	if !w.function.isRate() {
-		isOff = func(g gap) bool { return !p.isUsual(g) } // A moved edge takes the place of a point, so doubt is enough.
+		isOff = func(g gap) bool { return !p.isUsual(g) && !p.isShared(g) } // A moved edge takes the place of a point, so doubt is enough.
 	}
 	if w.present[0] != h || len(h.late) > 0 || p.comesLate(h) || p.isOffAtAnEdge(h, isOff) {
 		return false

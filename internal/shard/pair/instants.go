@@ -121,6 +121,8 @@ type pendingEnd struct {
 	at int64
 	// isTrue says that it came with a successful scrape, so that another series may begin at the same time.
 	isTrue bool
+	// unheardAt, unless 0, is when the half that has reported it turns out not to have reached the target again.
+	unheardAt int64
 	// isOwed says that the point owed is shown in the marker's place, which is put off again until owedUntil.
 	isOwed    bool
 	owed      place
@@ -157,8 +159,12 @@ func (p *Pair) judge(at place, newest []place, pending pendingEnd) (isShown bool
 	case isTrue && endAt == at.t:
 		return true, noEnd()
 	case isTrue:
-		return false, pendingEnd{at: endAt, isTrue: true}
+		return false, pendingEnd{at: endAt, isTrue: true, unheardAt: p.unheardAt(at)}
 	case pending.isTrue:
+		// This half has failed. Once the other has too, nobody is left to speak, and no series can take this one's place.
+		if pending.unheardAt != 0 {
+			pending.at = min(pending.at, max(pending.unheardAt, at.t+1))
+		}
 		return false, pending
 	case isExcused:
 		return false, pendingEnd{at: overdueAt}

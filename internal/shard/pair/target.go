@@ -368,6 +368,19 @@ func (p *Pair) trueEnd(marker place) (endAt int64, ok bool) {
 	return max(marker.t, p.target.settlesAt(s), heldUntil(p.holds, marker.t)), true
 }
 
+// unheardAt returns when the successful scrape after a stale marker's is overdue, if its half makes none by then, or else 0.
+func (p *Pair) unheardAt(marker place) int64 {
+	s, ok := p.scrapeOf(marker)
+	if !ok {
+		return 0
+	}
+	times, due := p.target.scrapes.halves[s.half].stored.T, s.t+s.interval*3/2
+	if next := int(s.at) + 1; next < len(times) && times[next] <= due {
+		return 0
+	}
+	return due
+}
+
 // carrierOf is scrapeOf, but takes a point that its target has stamped to have come with its half's next scrape.
 func (p *Pair) carrierOf(at place) (_ scrape, ok bool) {
 	if len(p.target.spoken) == 0 {
