@@ -23,7 +23,7 @@ func TestThePackIsValidAndItsAlertAgreesWithTheListOfHosts(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 	down := contents().Groups["hosts-down"]
-	require.Contains(t, down, fmt.Sprintf("time() - %s > %v\n", lastSeen(anyHost, memory), silentAfter.Seconds()))
+	require.Contains(t, down, fmt.Sprintf("time() - %s > %v < %v\n", lastSeen(anyHost, memory), silentAfter.Seconds(), forgottenAfter.Seconds()))
 	require.Contains(t, down, "<= on (instance) "+retirements)
 
 	var board struct {
@@ -60,7 +60,7 @@ func TestAHostIsDeadOnlyOnceItsSilenceCannotBeLateData(t *testing.T) {
 		{9_800, 9_700, 9_985, true, Dead}, // It has been back since it was retired.
 	} {
 		taken := census{tenant: &tenant.Tenant{Settings: tenant.Defaults()}, now: now, result: Hosts{Complete: c.complete}}
-		require.Equal(t, c.want, taken.stateOf(float64(c.lastSeen), float64(c.retiredUntil), 1000*c.watermark), "%+v", c)
+		require.Equal(t, c.want, taken.stateOf(float64(c.lastSeen), float64(c.retiredUntil), 1000*c.watermark, c.lastSeen == 9_900), "%+v", c)
 	}
 }
 
