@@ -42,7 +42,7 @@ func parseRange(fromText, toText string) (from, to time.Time, err error) {
 
 func replayCommand(c *invocation) *cobra.Command {
 	var fromText, toText string
-	var record bool
+	var record, imported bool
 	var external externalLabelsFlag
 	cmd := action("replay FILE...", "Show which alerts would have fired in a past range, or fill in recorded series", 1, many,
 		func(paths []string) error {
@@ -50,16 +50,17 @@ func replayCommand(c *invocation) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return c.replay(paths, external, from, to, record)
+			return c.replay(paths, external, from, to, record, imported)
 		})
 	cmd.Example = "  tidemark rules replay alerts.yml --from 7d\n  tidemark rules replay slo.yml --from 30d --record"
 	cmd.Flags().StringVar(&fromText, "from", "", "the start, "+pastHelp)
 	cmd.Flags().StringVar(&toText, "to", "", "the end (default the watermark)")
 	cmd.Flags().BoolVar(&record, "record", false, "write what the recording rules would have recorded, where that is missing")
+	cmd.Flags().BoolVar(&imported, "imported", false, "take the time that a former retention had deleted for whole, since it has been imported")
 	return external.addTo(cmd)
 }
 
-func (c *invocation) replay(paths []string, external externalLabelsFlag, from, to time.Time, record bool) error {
+func (c *invocation) replay(paths []string, external externalLabelsFlag, from, to time.Time, record, imported bool) error {
 	files, err := readRuleFiles(paths, external)
 	if err == nil {
 		err = c.checkStatedForReplay(files)
@@ -90,7 +91,7 @@ func (c *invocation) replay(paths []string, external externalLabelsFlag, from, t
 		Site: link.Site{URL: c.cluster.URL, Tenant: t.ID}, Labels: map[string]string{},
 	}}
 	r.Watermark, r.Lateness = unixTime(status.Watermark).UnixMilli(), t.Lateness()
-	r.ExternalLabels, r.Namesakes = t.ExternalLabels, namesakes
+	r.ExternalLabels, r.Namesakes, r.Imported = t.ExternalLabels, namesakes, imported
 	maps.Copy(r.External.Labels, t.ExternalLabels)
 	r.External.Labels["tenant"] = t.ID
 	if record {

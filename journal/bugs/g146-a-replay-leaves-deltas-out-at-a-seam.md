@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-Filling a gap with `replay --record` leaves up to an interval of deltas out, for good. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,10 +15,16 @@ An outside test of f5a61808 found it, on the unchanged programs.
 
 ## The cause
 
-Sure. A group that is made again has other evaluation times. `Replay.present` in `internal/cli/replay/record.go` passes over the window that has the old rule's last sample, and the next window adds up only its own interval (`record_interval` in `source.go`). The live ruler knows such a seam, and adds up "since either group's last evaluation". The replay does not.
+A group that is made again has other evaluation times. The replay passed over the window that has the old rule's last sample, and the next added up only its own interval. At the other end of a gap the same mistake counted deltas twice.
 
-## The same mistake elsewhere
+The replay also never recognized a recorded series with `__type__` or `__unit__`, since `count_over_time` drops those.
 
-- By reading, the gap after a restore.
-- Seen once: `rules apply` followed at once by `replay --record`, as the two lines in docs/teams.md stand, lost 43 of 353 deltas. An ended series was also still shown 160 s later, since nobody marked it stale. The text below them does say to wait.
-- Seen twice: `present` never matches a recorded series with `__type__` or `__unit__`, since `count_over_time` drops those. Each run "adds" all its samples again.
+## The fix
+
+For a rule that records deltas, the replay reads the times of the stored samples (`internal/cli/replay/seams.go`). A window that follows one which is out of step adds up all since that. A window that precedes one stops an interval before it, so that end is exact only if the stored sample had the same interval. It costs such rules one more query for each part, and one for each seam.
+
+A replay that is run before the group's first live evaluation still leaves a gap, as the manual says.
+
+## The test
+
+`TestAReplayCountsEachDeltaOnceBesideAGap` in `test/cluster`.

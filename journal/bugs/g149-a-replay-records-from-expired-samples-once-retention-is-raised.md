@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-Once retention is raised, `replay --record` records from expired samples, and exits with 0. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,6 +15,12 @@ A tenant has kept one day, and now keeps 30. `sum(increase(errors_total[4d]))` i
 
 ## The cause
 
-Sure, and meant: `Replay.evaluateRecorded` in `internal/cli/replay/source.go` lets `FormerRetentionWarning` pass, "since one is often raised in order to import the history". Nothing checks that any was imported, and the manual has no such exception. `Warner.Warning` goes only by the times that the query itself reads, so the record's readers hear nothing.
+It was meant: the replay let the warning of a former retention pass, "since one is often raised in order to import the history". Nothing checked that any had been imported, and the manual has no such exception.
 
-Fix: leave those evaluations out and exit with 3, unless a flag says that the history has been imported.
+## The fix
+
+Those evaluations are left out and named, and the command exits with 3. The cluster cannot tell whether an import has brought everything back, so the operator says so with `--imported`.
+
+## The test
+
+`TestAReplayRecordsNothingFromATimeThatAFormerRetentionHasDeleted` in `test/cluster`.

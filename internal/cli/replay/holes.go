@@ -14,7 +14,8 @@ import (
 // A point that is filled in stays for good, and carries no warning. So a window is left out if its input may be short:
 // because that has expired, or is a rule's output that is itself left out, or was not recorded before the replay's range.
 
-var errExpired = errors.New("they may read points that retention_days or retention_rules no longer keep")
+var errExpired = errors.New("they may read points that retention_days or retention_rules no longer keep, or once deleted; " +
+	"if you have raised the retention and imported that time since, give --imported")
 
 // A hole is the time, up to its end, in which a rule's output is not stored. cause is what its readers are told.
 type hole struct {

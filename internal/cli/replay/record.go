@@ -163,6 +163,9 @@ func (r *Replay) findMissing(ctx context.Context, rec Member, whole grid, yield 
 				}
 			}
 		}
+		if values, err = r.joinSeams(ctx, rec, part, results, values); err != nil {
+			return err
+		}
 		return yield(values, markers)
 	})
 }
@@ -188,7 +191,7 @@ func (r *Replay) present(ctx context.Context, rule *rules.Rule, part grid) (map[
 // placeOf takes a series that has the tenant's external labels for the same as one that lacks them. Prometheus adds them to
 // what it has recorded as it sends that, so filling in those windows again would double each sum.
 func (r *Replay) placeOf(series labels.Labels, at int64) place {
-	b := labels.NewBuilder(series).Del(model.MetricName)
+	b := labels.NewBuilder(series).Del(model.MetricName, "__type__", "__unit__") // A function drops all three.
 	for name, value := range r.ExternalLabels {
 		if series.Get(name) == value {
 			b.Del(name)

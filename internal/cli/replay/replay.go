@@ -47,6 +47,8 @@ type Replay struct {
 	// Watermark and Lateness are the tenant's. No window is replayed that the ruler would still wait with.
 	Watermark int64
 	Lateness  time.Duration
+	// Imported says that what a former retention had deleted has been imported since.
+	Imported bool
 	// Warnings has the first of each kind that answers came with.
 	Warnings []string
 }

@@ -44,11 +44,15 @@ func (r *Replay) stored(ctx context.Context, expr string, g grid) (results, erro
 
 // evaluateRecorded is evaluate for a recording rule. It fails with errExpired if the results may be short.
 func (r *Replay) evaluateRecorded(ctx context.Context, rec Member, g grid) (results, error) {
-	all, warnings, err := r.ask(ctx, rec.Rule.Expr.String(), g, url.Values{"record_interval": {fmt.Sprint(rec.Group.Interval.Seconds())}})
+	return r.evaluateOver(ctx, rec, g, rec.Group.Interval.Milliseconds())
+}
+
+// evaluateOver is evaluateRecorded with deltas added up over so many milliseconds.
+func (r *Replay) evaluateOver(ctx context.Context, rec Member, g grid, interval int64) (results, error) {
+	all, warnings, err := r.ask(ctx, rec.Rule.Expr.String(), g, url.Values{"record_interval": {fmt.Sprintf("%dms", interval)}})
 	r.noteWarnings(warnings)
-	// A former retention only warns, since one is often raised in order to import the history that is to be recorded.
 	isShort := func(w string) bool {
-		return strings.HasPrefix(w, "expired:") && !strings.HasPrefix(w, tenant.FormerRetentionWarning)
+		return strings.HasPrefix(w, "expired:") && !(r.Imported && strings.HasPrefix(w, tenant.FormerRetentionWarning))
 	}
 	if slices.ContainsFunc(warnings, isShort) {
 		return nil, errExpired
