@@ -76,7 +76,7 @@ func (s *step) holes() rules.Holes {
 	}
 	return rules.Holes{
 		Outages: s.outages.with(s.owner.Rules().Outages(s.tenantID)), Dependences: s.dependences(),
-		Restored: s.restoredGap(), Takeover: s.takeover(), Unrecorded: s.unrecorded(),
+		Restored: s.restoredGap(), Takeover: s.takeover(), Unrecorded: append(s.unrecorded(), s.unrecordedSinceBackup()...),
 		LostUntil: func() int64 {
 			if until := max(s.doubtedUntil(), state.DoubtedUntil); !s.hasWrongDate(until - longestDoubt.Milliseconds()) {
 				return until

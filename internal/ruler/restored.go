@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -50,6 +51,30 @@ func (s *step) restoredGap() watermark.Span {
 		return watermark.Span{From: s.tenant.Awaiting.MissingFrom, To: until}
 	}
 	return watermark.Span{}
+}
+
+// unrecordedSinceBackup returns the gaps in the records that the lane's rules may read. A restored group starts from the present,
+// which is long after the senders were back if the points took long to load.
+func (s *step) unrecordedSinceBackup() (holes []rules.Unrecorded) {
+	gap := s.restoredGap()
+	if gap.To == 0 {
+		return nil
+	}
+	note := func(e *groupEntry) {
+		if e == nil || !e.source.Resumes {
+			return
+		}
+		flow := e.knownFlow(s.cfg.Processors)
+		if recordedFrom := e.source.CreatedAt + flow.Interval.Milliseconds(); recordedFrom > gap.To && flow.Records() {
+			covers := func(metric string) bool { return slices.Contains(flow.RecordedMetrics(), metric) }
+			holes = append(holes, rules.Unrecorded{Span: watermark.Span{From: gap.From, To: recordedFrom}, Covers: covers, OfRestore: true})
+		}
+	}
+	note(s.tenantGroups.entries[s.id])
+	for _, f := range s.tenantGroups.graph().Dependencies(s.id) {
+		note(s.tenantGroups.entries[f.ID])
+	}
+	return holes
 }
 
 // takeover is restoredGap for a tenant that was promoted.

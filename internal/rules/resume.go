@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
@@ -65,6 +67,29 @@ func (r *Rule) LeftOpen(ctx context.Context, store Querier, window int64) (own [
 		}
 	}
 	return own, nil
+}
+
+// lastStored returns the time of the latest point before a window in the series that the rule makes of a result, or 0.
+func (r *Rule) lastStored(ctx context.Context, store Querier, window int64, result promql.Vector) (last int64, _ error) {
+	open, err := r.OpenBefore(ctx, store, window)
+	if isFault(err) {
+		return 0, nil // The metric has too many series for a query.
+	}
+	change, _ := r.record(result, rulestate.Rule{}, &output{at: window}) // A rule that fails here records nothing.
+	// A function drops some of these labels.
+	keyOf := func(ls model.Labels) uint64 {
+		return labels.NewBuilder(ls.Prometheus()).Del(model.TemporalityLabel, "__type__", "__unit__").Labels().Hash()
+	}
+	own := map[uint64]bool{}
+	for _, ls := range change.Appeared {
+		own[keyOf(ls)] = true
+	}
+	for at, series := range open {
+		if at > last && slices.ContainsFunc(series, func(ls model.Labels) bool { return own[keyOf(ls)] }) {
+			last = at
+		}
+	}
+	return last, err
 }
 
 // Resume has the trial of a recording rule begin with some series open, so that its first window ends those that it lacks.

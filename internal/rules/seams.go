@@ -102,15 +102,28 @@ func (s seamSide) sincePrevious() time.Duration {
 	return time.Duration(s.window-s.previous()) * time.Millisecond
 }
 
+// sinceRecorded is sincePrevious, but goes by the stored record in the first window of the only group that records the metric.
+// A restore or an import may have brought one. If that lacks a whole window, it has a gap, which is a replay's to fill.
+func (s seamSide) sinceRecorded(ctx context.Context, store Querier, result promql.Vector) (time.Duration, error) {
+	if !s.isFirst() || s.state.Last != 0 || len(s.Tenures[s.rule.Name]) > 0 {
+		return s.sincePrevious(), nil
+	}
+	last, err := s.rule.lastStored(ctx, store, s.window, result)
+	if since := time.Duration(s.window-last) * time.Millisecond; last != 0 && since < 2*s.interval {
+		return since, err
+	}
+	return s.sincePrevious(), err
+}
+
 // countOnce takes the rule's result as its group's interval gives it, and returns the one to record.
 func (s seamSide) countOnce(ctx context.Context, store Querier, usual promql.Vector) (promql.Vector, error) {
 	isDelta := func(s promql.Sample) bool { return s.Metric.Has(model.TemporalityLabel) }
 	if s.rule.Expr.SumsOver() == 0 || !slices.ContainsFunc(usual, isDelta) {
 		return usual, nil
 	}
-	since := s.sincePrevious()
-	if since == s.rule.Expr.SumsOver() {
-		return usual, nil
+	since, err := s.sinceRecorded(ctx, store, usual)
+	if since == s.rule.Expr.SumsOver() || err != nil {
+		return usual, err
 	}
 	expr, _ := query.Parse(s.rule.Expr.String()) // It was parsed with its group.
 	return instant(ctx, store, query.PrepareRecorded(s.rule.Expr.String(), expr, since), s.window)

@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-A restore that takes a few minutes pages falsely on recorded series. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +19,14 @@ In another run, so did `sum_over_time`, `count_over_time` and `unless ... offset
 
 ## The cause
 
-Sure. `restoredGap` in `internal/ruler/restored.go` ends the gap one retry horizon after the first live write. But recorded series lack all points until their groups are restored, since "rules start from the present". `readsRestoredUntil` in `internal/rules/holes.go` therefore stops holding too soon. The longer a restore takes, the longer the ranges that page.
+`restoredGap` ends one retry horizon after the first live write. But recorded series lack all points until their groups are restored, since rules start from the present. So the hold ended too soon.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, `restore --from-bucket` dates its mark at the start of the command, so a long one is exposed too. So is a group that a recovery has lost and a later restore brings back.
+The time from the backup to a restored group's first evaluation is a gap in the metrics that it records (`unrecordedSinceBackup` in `internal/ruler/restored.go`). It follows from the group's date in the catalog, so no format changes. Only the alerts that read those metrics are held, and not if the gap is under 5% of their range. Editing the group ends that hold.
 
-Fix: when a restore creates a group, note the time since the backup as a gap of its recorded metrics. `rules.Unrecorded` already holds readers for such gaps.
+A group that a recovery has lost, and that a restore brings back into its own running tenant, is still held only as after any recovery.
+
+## The test
+
+`TestAnAlertIsHeldForTheRecordsThatALongRestoreLacks` in `internal/ruler`.

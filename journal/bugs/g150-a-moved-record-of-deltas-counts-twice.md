@@ -2,16 +2,6 @@
 
 Area: Storage, backups and imports
 
-Harm: Wrong answers
-
-Cause: Tools
-
-**This bug is open.**
-
-## Known issue
-
-After a restore or an import, a record of deltas counts some twice, or leaves some out. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,6 +17,14 @@ It stays so for good. `replay --record` cannot mend it (G146).
 
 ## The cause
 
-Fairly sure. The group has other evaluation times in the new cluster. `seamSide.previous` in `internal/rules/seams.go` finds the window before a seam only in the cluster's own `Seams` of other groups. A restored or imported record has none, so `countOnce` takes the usual interval.
+The group has other evaluation times in the new cluster. The window before a seam was found only among the cluster's own groups, and a restored or imported record has none. So the first window added up its usual interval.
 
-Fix: let a group's first window go by the record's last stored sample. That would serve G146 too.
+## The fix
+
+The first window of a group that records deltas reads the time of the last stored sample of its own series, and adds up all since then. That is one more query for each such rule, once.
+
+If the last sample is two intervals old or more, the record has a gap, as the manual says of a restore. One sample with all of a long gap's deltas would look like a burst. `rules replay --record` now fills it exactly (G146). The last sample is found only within the lookback of five minutes.
+
+## The test
+
+`TestAGroupsFirstWindowGoesOnFromAStoredRecordOfDeltas` in `internal/ruler`.
