@@ -21,6 +21,9 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(), Names: g.Names(),
 		Members: members.Sum(), FormerGaps: true,
 	}
+	if s.cfg.looksAgain() {
+		op.Definitions = g.RuleDefinitions()
+	}
 	if state != nil {
 		op.Expect, op.PagesEnd = state.Next, s.pagesEnd(op.At)
 		if finishing := s.rulesInForce(); finishing != s.work.group {
@@ -137,6 +140,9 @@ func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Ru
 		}
 		if handovers != nil && g != nil {
 			handovers = append(handovers, rules.Handover{Rules: g.RecordersOf(metric), At: end})
+		}
+		if handovers != nil && g != nil && len(s.revisions) > 1 && s.source.EndedAt <= end { // The move may have been taken back.
+			handovers = append(handovers, s.successor(s.revisions[1:], metric, last, latest, parsed))
 		}
 		return handovers
 	})

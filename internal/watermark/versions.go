@@ -23,5 +23,6 @@ const (
 	versionShortOutages       = 11
 	versionLastHosts          = 11
 	versionUnorderedBacklogs  = 11
+	versionLookingAgain       = 12
 	versionExitedZones        = 12
 )
