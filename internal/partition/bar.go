@@ -30,12 +30,12 @@ func (r *Replica) Barred(tenant string, minT int64) <-chan struct{} {
 	return nil
 }
 
-// barWrites needs the token of r.deleting. It returns the admission for the deletion's entries. lift may be called twice.
-func (r *Replica) barWrites(d *shard.Deletion) (_ admission, lift func()) {
+// barWrites needs the token of r.deleting. It returns the admission for the deletion's entries.
+func (r *Replica) barWrites(d *shard.Deletion) admission {
 	term := r.term()
 	// Once this has had its turn, so has each write that saw no bar.
 	r.deletions.TryFollow(context.Background(), func() { r.bar.Store(&bar{d.Tenant, d.MaxT, make(chan struct{})}) })
-	admit := func(ctx context.Context, propose func()) error {
+	return func(ctx context.Context, propose func()) error {
 		var stale error
 		err := r.deletions.Follow(ctx, func() {
 			if r.term() != term {
@@ -46,12 +46,10 @@ func (r *Replica) barWrites(d *shard.Deletion) (_ admission, lift func()) {
 		})
 		return errors.Join(err, stale)
 	}
-	return admit, func() {
-		if b := r.bar.Swap(nil); b != nil {
-			close(b.lifted)
-		}
-	}
 }
+
+// liftBar comes once the deletion is applied, or has failed.
+func (r *Replica) liftBar() { close(r.bar.Swap(nil).lifted) }
 
 // followUnbarred is the Follow of Deletions for a write whose oldest point is at minT.
 func (r *Replica) followUnbarred(ctx context.Context, tenant string, minT int64, propose func()) error {

@@ -51,10 +51,10 @@ func (r *Replica) DeleteSeriesIf(ctx context.Context, d shard.Deletion, check fu
 	if err := r.shard.Prepare(ctx, &d); err != nil {
 		return err
 	}
-	admit, lift := admission(r.deletions.Follow), func() {}
+	admit := admission(r.deletions.Follow)
 	if check != nil {
-		admit, lift = r.barWrites(&d)
-		defer lift()
+		admit = r.barWrites(&d)
+		defer r.liftBar()
 		if err := check(ctx); err != nil {
 			return err
 		}
@@ -66,7 +66,6 @@ func (r *Replica) DeleteSeriesIf(ctx context.Context, d shard.Deletion, check fu
 	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	done, err := r.beginInOrder(asking, admit, append(newEntry(kindDeleteSeries, len(body)), body...))
-	lift()
 	if err != nil {
 		return err
 	}
