@@ -32,3 +32,5 @@ An export that is resumed keeps the blocks that it has written, as one that is m
 ## The test
 
 `TestAnImportCopiesAgainWhatWasDeletedSinceItBrokeOff` in `test/cluster`.
+
+The first version of the fix had the switch of formats the wrong way round, and counted before the upgrade was finalized. The tests of rolling back caught that.

@@ -42,7 +42,7 @@ func (s server) importTarget(w http.ResponseWriter, r *http.Request, id string) 
 		lostAt = max(lostAt, g.RecoveredAt)
 	}
 	deletions := []uint64{t.Deletions.Asked}
-	if !s.catalog.Versions().Current.WritesV11() {
+	if s.catalog.Versions().Current.WritesV11() {
 		deletions = append(deletions, t.Deletions.Steps)
 	}
 	facts, _ := json.Marshal([]any{ // All of these are stored as JSON.

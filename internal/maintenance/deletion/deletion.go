@@ -217,7 +217,7 @@ func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin cata
 	if err != nil {
 		return err
 	}
-	begin.ID, begin.Tenant, begin.Asked = d.ID, t.ID, d.Rule == nil && s.cfg.ClusterVersion().WritesV11()
+	begin.ID, begin.Tenant, begin.Asked = d.ID, t.ID, d.Rule == nil && !s.cfg.ClusterVersion().WritesV11()
 	epochs, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
 	if err != nil {
 		return err
