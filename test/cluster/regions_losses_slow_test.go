@@ -207,6 +207,59 @@ func TestATakeoverKeepsTheDeletionOfADashboard(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, r.next.call("GET", "/api/v1/dashboards/d", "").status, "the deleted dashboard is back")
 }
 
+// G240.
+func TestAnInheritedDeletionSparesWhatTheNewClusterHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	r, at := startTwoRegions(t), time.Now().Add(-time.Minute)
+	r.old.write(seriesAt(at.Add(-time.Minute), 1, "price"), seriesAt(at, 1, "other"))
+	r.follow()
+	r.cut()
+	r.old.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=price", "")
+	r.nextShell.run(t, "promote", 0)
+	r.next.write(seriesAt(at, 2, "price"))
+	r.heal()
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, r.next.call("GET", "/admin/standby", "").body, "could not all be repeated")
+	})
+	got, answer := r.next.ask(t, "count_over_time(price[1h]) == 1 and price == 2", time.Now())
+	require.Len(t, got, 1)
+	require.False(t, answer.Tidemark.Complete)
+}
+
+// G252.
+func TestRevocationsAreInheritedAlsoOnceTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	r := startTwoRegions(t)
+	ofNoTenant := issue(t, r.old.url, "unborn", "read")
+	r.follow()
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, r.next.readsWith(ofNoTenant)) })
+	r.cut()
+	r.old.must("DELETE", "/admin/tokens/"+ofNoTenant.ID, "")
+	r.nextShell.run(t, "promote", 0)
+	r.nextShell.run(t, fmt.Sprint("tenant set _default loss_accepted_until=", time.Now().Unix()), 0)
+	time.Sleep(2 * time.Second) // The link is to have looked at that.
+	r.heal()
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusUnauthorized, r.next.readsWith(ofNoTenant)) })
+}
+
+// G248.
+func TestABackupOfAStandbyThatIsCutOffIsMarkedUpToItsOwnTime(t *testing.T) {
+	t.Parallel()
+	r, backup := startTwoRegions(t), t.TempDir()+"/backup"
+	r.old.write(seriesAt(time.Now(), 1, "up"))
+	r.follow()
+	r.cut()
+	time.Sleep(3 * time.Second)
+	began := time.Now().Unix()
+	r.nextShell.run(t, "backup "+backup, 0)
+	target := startRegion(t, 1, 2).Nodes[0]
+	administering(target).run(t, "restore "+backup, 0)
+	restored := decode[struct {
+		LossAt int64 `json:"restored_loss_at"`
+	}](t, account{t, target.URL, "a"}.must("GET", "/admin/tenants/a", ""))
+	require.GreaterOrEqual(t, restored.LossAt, began)
+}
+
 // E207, E524.
 func TestANodeThatMissesAPromotionAcknowledgesNothingAfterTheGap(t *testing.T) {
 	t.Parallel()
