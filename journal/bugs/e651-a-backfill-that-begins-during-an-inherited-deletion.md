@@ -4,7 +4,7 @@ Area: Joining, replacing and recovering
 
 Harm: Lost data
 
-Cause: Recovery and standbys
+Cause: Old disks and recoveries
 
 **This bug is open.**
 
