@@ -4,7 +4,7 @@ Area: Tenants, strangers and overload
 
 Harm: Wrong answers
 
-Cause: Guesses at intake
+Cause: Samples on their way in
 
 **This bug is open.**
 
