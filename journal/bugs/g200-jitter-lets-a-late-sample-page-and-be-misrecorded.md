@@ -4,7 +4,7 @@ Area: Late data
 
 Harm: False pages
 
-Cause: Late samples in rules
+Cause: Senders that fail unseen
 
 **This bug is open.**
 

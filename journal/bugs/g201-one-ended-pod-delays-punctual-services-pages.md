@@ -4,13 +4,13 @@ Area: Late data
 
 Harm: Lost pages
 
-Cause: Late samples in rules
+Cause: Senders that fail unseen
 
 **This bug is open.**
 
 ## Known issue
 
-While one series has a gap that waits for confirmation, some alerts about other series page up to 90 s later: those on a record of a record, on an aggregate of another group's records, or on `ALERTS`.
+While one series has a gap that waits for confirmation, some alerts about other series page up to 90 s later: those on a record of a record, on `ALERTS`, and many on an aggregate or a ratio of records.
 
 ## How it showed
 
@@ -45,6 +45,8 @@ Not looked for.
 
 - A group with a `limit` has early passes while it waits for confirmation, up to the watermark. They stop if a result is over the limit.
 - The fix of [G206](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md) would have added every aggregate of the same group's records to the list. Such an alert now awaits only those gaps of its recorders that can reach it (`internal/rules/confirm_feeds.go`).
+
+The outside test still shows 89 s for the chain, and since G206's fix also for `sum(service:load{service="a"})` and for a ratio with a record that its group makes later. By reading, the first is because a recorder's gaps are not narrowed by the reader's matchers, and the second because that recorder writes nothing ahead.
 
 The same was written for chains, and taken out again. A recorder that reads another may not write ahead at all, since it could not be finished after an edit (`outlastEdits`). That must change first.
 For a reader in another group, the recorder's lane would have to tell it which outputs it has kept back.
