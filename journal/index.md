@@ -162,6 +162,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-09 | [Who votes on the date](who-votes-on-the-date.md) | partly replaced |
 | 2027-01-10 | [A chart that has run](a-chart-that-has-run.md) | current |
 | 2027-01-10 | [A first page: "host is down" for a host that dies with its agent](a-first-page.md) | current |
+| 2027-01-10 | [A healthy pair is its preferred server](a-healthy-pair-is-one-server.md) | current |
 | 2027-01-10 | [Must a query read both halves of a healthy pair?](a-healthy-pair-reads-one-half.md) | current |
 | 2027-01-10 | [A source with a name is always awaited](a-name-is-believed.md) | current |
 | 2027-01-10 | [A storm of notifications needs few plans](a-pagers-storm.md) | current |
@@ -281,6 +282,8 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Does Harborlight hold through a dark zone on the final design, and does twice the load?](harborlight-once-more.md) | current |
 | 2027-01-10 | [Does Harborlight hold through each failure, now that tenants are narrow?](harborlight-with-narrow-tenants.md) | current |
 | 2027-01-10 | [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md) | replaced |
+| 2027-01-10 | [Leads of the outside checks of 0.5](leads-of-0.5.md) | current |
+| 2027-01-10 | [The outside check of 0.5](outside-check-of-0.5.md) | current |
 | 2027-01-10 | [The promise check at version 11](promise-check-at-version-11.md) | replaced |
 | 2027-01-10 | [The promise check of 0.5](promise-check-of-0.5.md) | current |
 | 2027-01-10 | [The promise check of narrow tenants](promise-check-of-narrow-tenants.md) | current |

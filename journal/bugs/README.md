@@ -34,6 +34,17 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E522: a standby keeps the first cluster's administrator's token](e522-a-standby-keeps-the-first-clusters-administrators-token.md)
 - [E524: a node that misses a promotion acknowledges samples that are lost](e524-a-node-that-misses-a-promotion-acknowledges-samples.md)
 - [E650: an alert that the old cluster resolves stays resolved, though it fires in the new one](e650-an-alert-that-the-old-cluster-resolves-stays-resolved.md)
+- [E651: a backfill that begins during an inherited deletion can lose points to it **(open)**](e651-a-backfill-that-begins-during-an-inherited-deletion.md)
+- [G240: an inherited deletion takes what the promoted cluster has acknowledged since](g240-an-inherited-deletion-takes-later-writes.md)
+- [G241: a fill leaves out the old cluster's records from before the promotion](g241-a-fill-leaves-out-right-records.md)
+- [G242: a takeover gives a tenant a retention that neither cluster had for it](g242-a-takeover-shortens-the-retention.md)
+- [G243: a takeover drops edits silently once there are over 400](g243-many-edits-are-not-inherited.md)
+- [G248: a backup of a standby, or of an open gap, ends its mark too early](g248-a-backup-of-a-standby-ends-its-mark-early.md)
+- [G249: a takeover suspends tokens that were adopted in the old cluster](g249-a-takeover-suspends-adopted-tokens.md)
+- [G250: an alert on records of a takeover pages once the gap is filled](g250-records-of-a-filled-gap-page.md)
+- [G251: after a power cut, a majority waits for the bucket **(open)**](g251-a-reboot-without-the-bucket-waits-for-it.md)
+- [G252: a takeover leaves out revoked people, and tokens of names without a tenant](g252-some-revocations-are-not-inherited.md)
+- [G253: revoking the link's maker in the new cluster stops the fill **(open)**](g253-revoking-the-links-maker-stops-the-fill.md)
 - [K8: a new cluster was swallowed by one that had once had one of its addresses](k8-a-new-cluster-is-swallowed.md)
 - [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
 - [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
@@ -249,7 +260,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E250: one alert on a recorded metric takes its node far past `--memory`, and never pages](e250-one-alert-on-records-takes-gigabytes.md)
 - [E251: an alert on a large recorded metric pages for samples that were only late](e251-a-large-recorded-metric-pages-for-late-data.md)
 - [E252: a late sender pages at once if it has many series](e252-a-late-sender-of-many-series-pages.md)
-- [E317: for five minutes after a resharding, a node's failure delays the pages of punctual hosts **(open)**](e317-a-node-failure-after-a-resharding-delays-all-pages.md)
+- [E317: for five minutes after a resharding, a node's failure delays the pages of punctual hosts](e317-a-node-failure-after-a-resharding-delays-all-pages.md)
 - [E436: if a node and the bucket fail together, a long rule delays the pages of its whole group **(open)**](e436-a-rule-that-needs-the-bucket-delays-its-groups-pages.md)
 - [E500: a host that is a minute late makes an error ratio, an average and a quantile page](e500-a-late-host-tips-ratios-and-averages.md)
 - [E501: a breach in samples that come a minute late never pages](e501-a-breach-in-late-samples-never-pages.md)
@@ -321,11 +332,11 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
 - [G105: short outages that keep coming hold a tenant's alerts without end **(open)**](g105-repeated-short-outages-hold-alerts-without-end.md)
 - [G148: the gap of a restore pages through averages, quantiles and differences with an offset **(open)**](g148-a-restores-gap-pages-through-averages-and-offsets.md)
-- [G200: half a second of jitter lets a late sample page falsely, and be misrecorded for good](g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)
-- [G201: one pod that ends without a stale marker delays the pages of other, punctual services](g201-one-ended-pod-delays-punctual-services-pages.md)
+- [G200: half a second of jitter lets a late sample page falsely, and be misrecorded for good **(open)**](g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)
+- [G201: one pod that ends without a stale marker delays the pages of other, punctual services **(open)**](g201-one-ended-pod-delays-punctual-services-pages.md)
 - [G205: one named host that ends delays the aggregates and records of other hosts **(open)**](g205-an-ended-named-host-delays-aggregates.md)
 - [G206: an alert runs ahead of the waiting recorder in its own group, and pages falsely](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md)
-- [G207: a new pod that is cut off after its first sample makes an average page, and records wrong](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
+- [G207: a new pod that is cut off after its first sample makes an average page, and records wrong **(open)**](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -743,7 +754,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E313: an import that is run again passes over samples that were deleted meanwhile, and exits with 0](e313-an-import-resumes-over-deleted-samples.md)
 - [E316: a deletion just before finalizing is undone by the restore that the changelog asks for](e316-a-deletion-just-before-finalizing-comes-back.md)
 - [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss](e318-a-full-stop-keeps-a-future-acceptance.md)
-- [E319: a restore that takes a few minutes pages falsely on recorded series **(open)**](e319-a-slow-restore-pages-on-recorded-series.md)
+- [E319: a restore that takes a few minutes pages falsely on recorded series](e319-a-slow-restore-pages-on-recorded-series.md)
 - [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
 - [E346: `rules test` fails tests that pass in promtool **(open)**](e346-rules-test-disagrees-with-promtool.md)
 - [E347: `apply` skips the check of external labels if the same folder sets them](e347-apply-skips-the-check-of-external-labels.md)
@@ -764,10 +775,10 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G121: a long read of one series fetches from the bucket without end](g121-a-long-read-fetches-from-the-bucket-without-end.md)
 - [G122: one query fills the disks with its cache, and stops all tenants' writes](g122-a-query-fills-the-disks-and-stops-all-writes.md)
 - [G142: after an export and an import, a Datadog tag with several values no longer matches](g142-an-import-forgets-tags-with-several-values.md)
-- [G146: filling a gap with `replay --record` leaves up to an interval of deltas out, for good **(open)**](g146-a-replay-leaves-deltas-out-at-a-seam.md)
+- [G146: filling a gap with `replay --record` leaves up to an interval of deltas out, for good](g146-a-replay-leaves-deltas-out-at-a-seam.md)
 - [G147: an import merges the series of Thanos's blocks that differ only in a label which it leaves out](g147-an-import-merges-thanos-blocks-whose-labels-it-drops.md)
-- [G149: once retention is raised, `replay --record` records from expired samples, and exits with 0 **(open)**](g149-a-replay-records-from-expired-samples-once-retention-is-raised.md)
-- [G150: after a restore or an import, a record of deltas counts some twice, or leaves some out **(open)**](g150-a-moved-record-of-deltas-counts-twice.md)
+- [G149: once retention is raised, `replay --record` records from expired samples, and exits with 0](g149-a-replay-records-from-expired-samples-once-retention-is-raised.md)
+- [G150: after a restore or an import, a record of deltas counts some twice, or leaves some out](g150-a-moved-record-of-deltas-counts-twice.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -997,7 +1008,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G143: two delta histograms that differ count once, wherever one of their numbers is equal](g143-delta-histograms-that-differ-count-once.md)
 - [G144: two processes with the same resource mix in one series for good, with 200 and no warning](g144-two-processes-with-one-resource-mix-unnoticed.md)
 - [G145: after an outage, a backlog's ended pods fill a series budget, and both the backlog and the running pods are rejected](g145-a-backlog-of-ended-pods-fills-a-budget.md)
+- [G220: two writers with the same timestamps took turns in their series **(open)**](g220-two-writers-on-one-clock-mixed.md)
+- [G221: at a limit, one stray sample had a running series' sender refused](g221-a-stray-sample-shut-out-a-running-series.md)
+- [G222: rules saw half the rate of a sender that outlived a canary](g222-a-rule-saw-half-the-rate-of-a-survivor.md)
+- [G223: an indented Influx line with a bad byte was stored under another tag value](g223-an-indented-influx-line-got-another-tag.md)
+- [G224: a resharding mixes two writers that had been told apart **(open)**](g224-a-resharding-mixes-two-writers-again.md)
 - [G225: an expired token still changed settings if its chunked body was not ended](g225-an-unended-body-escapes-the-second-check.md)
+- [G226: one sample that was stored apart had a tenant's export retry without end](g226-one-stray-sample-stopped-an-export.md)
+- [G228: before the upgrade was finalized, one stray sample cost the running sender five minutes](g228-before-finalizing-a-stray-sample-cost-five-minutes.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
@@ -1094,15 +1112,15 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A69: 13 second values in an upgrade were not traced](a69-13-second-values-in-an-upgrade-were.md)
 - [A72: points that expire just after a retention was raised stay in a cached panel](a72-points-that-expire-just-after-a-retention.md)
 - [A74: an expired token or a small node's 413 makes senders drop points](a74-an-expired-token-or-a-small-nodes.md)
-- [E130: a healthy pair's `rate` is above both servers' as a series begins or ends **(open)**](e130-a-healthy-pair-mixes-halves-as-a-series-begins-or-ends.md)
-- [E131: after a target's outage, a pair's `increase` reads a sample from before its range **(open)**](e131-a-pairs-rate-reaches-before-its-range-after-an-outage.md)
-- [E132: a healthy pair counts a series that comes and goes higher than either server **(open)**](e132-a-healthy-pair-counts-more-than-either-server.md)
+- [E130: a healthy pair's `rate` is above both servers' as a series begins or ends](e130-a-healthy-pair-mixes-halves-as-a-series-begins-or-ends.md)
+- [E131: after a target's outage, a pair's `increase` reads a sample from before its range](e131-a-pairs-rate-reaches-before-its-range-after-an-outage.md)
+- [E132: a healthy pair counts a series that comes and goes higher than either server](e132-a-healthy-pair-counts-more-than-either-server.md)
 - [E133: a graph adds up series that `label_replace` made alike, where PromQL and the same query without the cache fail](e133-a-large-panel-answers-where-promql-fails.md)
-- [E134: after a resharding, a healthy pair counts a changed label twice, and its graph is not its instant query **(open)**](e134-a-resharded-pair-counts-a-changed-label-twice.md)
-- [E135: in a tenant of many partitions, a pair's answer changes with the nodes that happen to serve it **(open)**](e135-a-pairs-answer-depends-on-the-nodes-that-are-asked.md)
+- [E134: after a resharding, a healthy pair counts a changed label twice, and its graph is not its instant query](e134-a-resharded-pair-counts-a-changed-label-twice.md)
+- [E135: in a tenant of many partitions, a pair's answer changes with the nodes that happen to serve it](e135-a-pairs-answer-depends-on-the-nodes-that-are-asked.md)
 - [E136: after a lost block is given up, a refreshed panel lacks its samples and says that it is complete](e136-a-refresh-calls-an-answer-complete-after-a-lost-block.md)
-- [E137: a pair shows a series for five minutes after both servers have ended it, and pages **(open)**](e137-a-pair-shows-an-ended-series-for-five-minutes.md)
-- [E138: a slow pair's graph has another value than its instant query **(open)**](e138-a-slow-pairs-graph-is-not-its-instant-query.md)
+- [E137: a pair shows a series for five minutes after both servers have ended it, and pages](e137-a-pair-shows-an-ended-series-for-five-minutes.md)
+- [E138: a slow pair's graph has another value than its instant query](e138-a-slow-pairs-graph-is-not-its-instant-query.md)
 - [E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long **(open)**](e139-reloads-a-minute-apart-double-a-pairs-sums.md)
 - [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples **(open)**](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
 - [E372: usage is too low, and says that it is complete, while a node is away](e372-usage-is-short-and-complete-while-a-node-is-away.md)
@@ -1132,8 +1150,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E614: a runbook's link is cut short **(open)**](e614-a-runbooks-link-is-cut-short.md)
 - [E615: six smaller faults of the UI **(open)**](e615-smaller-faults-of-the-ui.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
-- [G140: once a pair's series is continued at a longer interval, ranges stop at the handover, and alerts on them never page **(open)**](g140-a-rule-moved-from-a-pair-hides-its-new-samples.md)
+- [G140: once a pair's series is continued at a longer interval, ranges stop at the handover, and alerts on them never page](g140-a-rule-moved-from-a-pair-hides-its-new-samples.md)
 - [G227: `diff` reported a difference right after an `apply` by a token of another rank](g227-diff-differed-after-an-apply-of-another-rank.md)
+- [G244: a second restore into a cluster is not marked, though the command says so](g244-a-second-restore-is-not-marked.md)
+- [G245: the standby of a restored cluster drops the mark of its gap](g245-a-standby-drops-a-restores-mark.md)
+- [G246: a restore's mark begins after the backup's watermark **(open)**](g246-a-restores-mark-begins-too-late.md)
+- [G247: a tenant that is newer than the backup loses all, unmarked **(open)**](g247-a-tenant-newer-than-the-backup-is-not-marked.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
