@@ -8,4 +8,9 @@
 
 ## The second reader's verdict
 
-Only the last row has been read. It was weaker, since nothing showed the 400. `TestAPagerTakesAFullBatchOfPrometheus` now does.
+The last row was weaker, since nothing showed the 400. `TestAPagerTakesAFullBatchOfPrometheus` now does.
+
+A later second reader found the first two as strict, by reading.
+
+- `failing` is exact, wants two more notifications, and ends in the same state. It no longer shows that anything is given up. `TestAReceiverThatIsDownForGoodLeavesRoomForNewAlerts` shows that, by size and not by age.
+- The group key is as exact as before. The old key is still wanted for the tenant `default` and through an upgrade, by `TestEachTenantsIncidentHasAKeyOfItsOwnAndKeepsItThroughTheUpgrade`. That test asks the planner, and reads no request's body.

@@ -9,4 +9,8 @@ Two tests in `test/cluster` wanted 202 from a node without the catalog, for the 
 
 ## The second reader's verdict
 
-None yet.
+By reading, the first test is as strict about the sums, and **the second is not as strict** as its marked form.
+
+The first wants the same two sums, and the 503 must name its cause. Its second request has lost the count `orders`, which it never read.
+
+The second wanted the right sum with no retry, and never got it. It now asks only after the retry. So nothing checks the time between the two, in which the sum can still be doubled. Neither test shows that the refusal holds the tenant's alerts meanwhile. The retry goes only to the healthy node, and never again to the one that is cut off.

@@ -20,4 +20,8 @@ The ruler's fake engine no longer takes 20 s to count the series of a rule whose
 - `TestTheLastValueBeforeAGapStartsNoAlert` is stricter: no expression may page falsely, and each must page if the samples stay away.
 - The counts of queries allow more, which is the design's cost and no promise. They are exact.
 
-The reader did not judge the last three rows.
+A later second reader judged the last three rows, by reading.
+
+- `TestAValueInALabelLeavesRoomForSendersAndOtherAlerts` has the same checks, and is as strict about the limits. It no longer shows that they hold, or that the other alert fires, while gaps are confirmed, as they are by default.
+- `TestAnAlertOnARangeOfRecordsGoesByThePointsThatHaveComeSince` is **not as strict**. Its workload changed because the system does less. Records whose gap was filled by backfill were audited, and can now start an alert. This test no longer has that case. The promise about late data did leave out backfill before. But R25 says, with no such exception, that an alert's recording rules are evaluated again.
+- The order of windows is as strict. The new case wants `Next` and `Last` unchanged, so a window that is skipped or taken back still fails. No run is required to reach that case.

@@ -16,4 +16,5 @@ These asserted behaviour that was changed on purpose: [a source with a name is a
 ## The second reader's verdict
 
 As strict about what is now promised, by reading. The killed zone and the shared counts are stricter. Three things are not shown: that a dead named host ever pages in the simulation, what becomes of a live host that knows only a killed zone's nodes, and what one dead named host does to other hosts' alerts, which is [G205](../bugs/g205-an-ended-named-host-delays-aggregates.md).
-The last row came later, and has not been read.
+
+A later second reader found the last row as strict, by reading. The paused zone has the same checks and limits. The killed one must page with no operator, and with no notice before that. These tests no longer run `node dead --zone` on nodes that have exited.
