@@ -10,7 +10,7 @@ Cause: Samples on their way in
 
 ## Known issue
 
-If two senders of a series use the same timestamps, and which comes first varies, its values alternate between theirs, though its rate is one sender's. The later of each two gets 400. No test shows it yet.
+If two senders of a series use the same timestamps, and which comes first varies, its values alternate between theirs, though its rate is one sender's. The later of each two gets 400.
 
 ## How it showed
 
