@@ -287,6 +287,7 @@ The [known issues](../docs/known-issues.md) are those that are still open, in wh
 - [The promise check at version 11](promise-check-at-version-11.md): 1,300 tenants held at once, a leap of the date, a slow machine, and gaps that no node can see.
 - [The promise check of 0.5](promise-check-of-0.5.md): nearly every story with narrow tenants, real senders, a standby, and why seed 93008 failed.
 - [The outside check of 0.5](outside-check-of-0.5.md): promises that no record had covered, and six new bugs. [Its leads](leads-of-0.5.md), with those of two more checks.
+- [The first fixes of 0.6](the-first-fixes-of-0.6.md): what attacks on them found, what is now worse, and what they cost.
 - The promise checks of [the lane](promise-check-of-the-lane.md), and of [narrow tenants](promise-check-of-narrow-tenants.md).
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
