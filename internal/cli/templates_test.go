@@ -45,10 +45,10 @@ func TestBothCommandsSendTheTemplatesThatAPagerNames(t *testing.T) {
 
 func TestAGivenTemplateHidesNoneOfItsNameInAnotherFolder(t *testing.T) {
 	root := t.TempDir()
-	own, shared := filepath.Join(root, "t", "common.tmpl"), filepath.Join(root, "..", "shared", "common.tmpl")
+	own, company := filepath.Join(root, "t", "common.tmpl"), filepath.Join(root, "..", "company", "common.tmpl")
 	require.NoError(t, os.Mkdir(filepath.Dir(own), 0o700))
 	require.NoError(t, os.WriteFile(own, nil, 0o600))
-	config := []byte("templates: [../shared/*.tmpl, t/*.tmpl]")
-	assert.Equal(t, []string{shared, own}, withNamedTemplates([]string{shared}, config, root))
-	assert.Equal(t, []string{shared, own}, withNamedTemplates([]string{shared, own}, config, root))
+	config := []byte("templates: [../company/*.tmpl, t/*.tmpl]")
+	assert.Equal(t, []string{company, own}, withNamedTemplates([]string{company}, config, root))
+	assert.Equal(t, []string{company, own}, withNamedTemplates([]string{company, own}, config, root))
 }

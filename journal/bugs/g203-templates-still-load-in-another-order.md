@@ -4,7 +4,7 @@ Area: Rules and the pager
 
 ## How it showed
 
-An outside test of the fix of E341 found it, beside a real Alertmanager. With `[../shared/*.tmpl, templates/*.tmpl]` and a `common.tmpl` in each, the team's was left out. With `[templates/*/*.tmpl]`, the files were loaded by their own names.
+An outside test of the fix of E341 found it, beside a real Alertmanager. With `[../company/*.tmpl, templates/*.tmpl]` and a `common.tmpl` in each, the team's was left out. With `[templates/*/*.tmpl]`, the files were loaded by their own names.
 
 ## The cause
 
