@@ -48,7 +48,7 @@ func readsOfSamples(t *testing.T) map[string]func(*localcluster.Node) answer {
 }
 
 // readsOfOtherThings are the routes whose answers no loss of samples can shorten, or that the manual says are not marked.
-const readsOfOtherThings = `^(/alertmanager/.*|/query|/api/v1/(metadata|query_exemplars|format_query|parse_query|watermark|rules|alerts|starter|settings|dashboards.*|` +
+const readsOfOtherThings = `^(/alertmanager/.*|/query|/api/v1/(metadata|query_exemplars|format_query|parse_query|notes|watermark|rules|alerts|starter|settings|dashboards.*|` +
 	`status/(buildinfo|tenant|usage|series_budgets|caller|active_queries|top_queries|metric_names_stats)))$`
 
 func TestEveryWayOfReadingIsMarkedForEveryKindOfLossUntilItIsAccepted(t *testing.T) {

@@ -367,8 +367,15 @@ func TestAnIntakeWithAnOldLimitEvictsNoExemplars(t *testing.T) {
 	m := team{t, leader.URL, "a"}
 	m.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000000}`)
 	sendExemplars(t, leader, 0, 100)
-	sendExemplars(t, behind, 100, 101)
-	assert.Equal(t, 101, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept"))
+	kept := func() int { return strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept") }
+	last := withExemplars(100, 101)
+	require.Equal(t, http.StatusServiceUnavailable, post(behind.URL, last, "X-Scope-OrgID", "a").status)
+	require.GreaterOrEqual(t, kept(), 100)
+	cutFromCatalog(t, behind, 0)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 2, post(behind.URL, last, "X-Scope-OrgID", "a").status/100)
+	})
+	assert.Equal(t, 101, kept())
 }
 
 // The change is repeated until it is done, and the split heals after a refusal.
@@ -388,11 +395,15 @@ func TestALeaderWithAnOldLimitEvictsNoExemplars(t *testing.T) {
 }
 
 func sendExemplars(t *testing.T, n *localcluster.Node, from, to int) {
+	require.Equal(t, 2, post(n.URL, withExemplars(from, to), "X-Scope-OrgID", "a").status/100)
+}
+
+func withExemplars(from, to int) string {
 	series := loadOfTargets(from, to, time.Now().UnixMilli())
 	for i := range series {
 		series[i].Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "kept"}}, Timestamp: series[i].Samples[0].Timestamp}}
 	}
-	require.Equal(t, 2, post(n.URL, remoteWrite(series...), "X-Scope-OrgID", "a").status/100)
+	return remoteWrite(series...)
 }
 
 // The node hears nothing from the catalog for four seconds, which is longer than it waits to look a token up.
