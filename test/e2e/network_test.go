@@ -159,11 +159,13 @@ func (c *customers) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 }
 
 // silence stops the load balancer. Each of the tenants may be told once for each rule that its senders are silent.
-func (c *customers) silence(tenants ...string) {
+func (c *customers) silence(tenants []string, rules ...string) {
 	c.mu.Lock()
 	c.excused = map[string]int{}
 	for _, tenant := range tenants {
-		c.excused[tenant+" Hot"], c.excused[tenant+" Silent"] = 1, 1
+		for _, rule := range rules {
+			c.excused[tenant+" "+rule] = 1
+		}
 	}
 	c.mu.Unlock()
 	c.stopHAProxy()
@@ -248,7 +250,7 @@ func TestNoFalsePageWhileTheLoadBalancerIsDown(t *testing.T) {
 			for tenant := range customerCount {
 				all = append(all, tenantName(tenant))
 			}
-			c.silence(all...)
+			c.silence(all, "Hot", "Silent")
 			back := time.After(c.lasts)
 			c.breach()
 			<-back

@@ -142,7 +142,7 @@ func TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone(t *testing.T) {
 func TestTheOnlyTenantIsNotPagedWhileTheLoadBalancerIsDown(t *testing.T) {
 	t.Parallel()
 	team := startTeam(t, 25*time.Second, nil, false)
-	team.silence("team")
+	team.silence([]string{"team"}, "Silent0", "Silent1", "Silent2")
 	time.Sleep(3 * teamHorizon)
 	startHAProxyAt(t, team.Cluster, team.balancer)
 	time.Sleep(teamHorizon)
