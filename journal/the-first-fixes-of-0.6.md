@@ -25,12 +25,29 @@ We kept each of these fixes, because the bug that it ends does more harm.
 | [G205](bugs/g205-an-ended-named-host-delays-aggregates.md): one named host that ends delays its tenant's aggregates | No page for a cut site with one `instance` |
 | [G220](bugs/g220-two-writers-on-one-clock-mixed.md): a query's raw samples change between two writers on one clock | No 400 for a sender that is only taken for a second writer |
 | [G251](bugs/g251-a-reboot-without-the-bucket-waits-for-it.md): a node that reboots while a peer and the bucket are down waits | No lost write after a machine is rolled back |
+| [G254](bugs/g254-an-edit-during-a-cut-marks-whole-records.md): an edit during a cut can mark records that are whole | No unmarked answer from records that lack late samples |
 
 One fault test has [a looser limit](changed-tests/a-sum-waits-for-a-members-gap.md), and a second reader found three more changes [not as strict](changed-tests/README.md).
+
+## What they cost
+
+`tidemark-lab bench --no-cache --warmup 35s --duration 60s` ran on f5a61808 and 7c194b7b in turn, three times each, on a 32-core virtual machine that ran nothing else. No run had a wrong answer, or a false or missed page.
+
+| | f5a61808 | 7c194b7b |
+|---|---|---|
+| Cores | 2.49, 2.68, 2.62 | 2.71, 3.07, 2.81 |
+| GiB | 6.02, 5.92, 5.91 | 5.95, 5.97, 5.89 |
+| Dashboard p99, ms | 31.0, 33.3, 32.9 | 38.6, 33.8, 28.7 |
+| Write p99, ms | 74.8, 74.9, 75.3 | 75.3, 75.9, 74.7 |
+| Median delay of a page, s | 32, 30, 31 | 28, 32, 36 |
+| Waiting for the host's processors, s | 3, 3, 22 | 76, 28, 2 |
+
+That is about 7% more cores, which we have not traced. A firing or recording rule now takes two queries a window, where it took one.
 
 ## What went wrong
 
 - **A condition on the cluster version was inverted in two places,** so a deletion at version 11 wrote a field that f5a61808 refuses. That broke every rollback. Three tests of the upgrade showed it, but only in the first full run of CI.
+- **Nobody had run the tests of real processes on the merged fixes.** Seven failed for other reasons than a crowded machine. One was a fault in the fix of E386, one is G254, and one lacked a row for a new route. [The others were changed](changed-tests/second-writers-stale-intakes-and-notices.md).
 - **The fix for E348 was undone.** It kept resolutions back, and old spells still paged 700 s after the last fault.
 - **A full run of CI starved.** The host withheld half of the machine's cores, and the pool still reserved all 32. Six fault runs timed out. We ran four of them again with priority, and they passed. [The pool](one-pool-for-ci.md) now leaves out what the host withholds.
 - **Many new tests were never seen to fail without their fix.** For those, only the outside test's script showed the bug before and its absence after. Most new rows of `test/pool/costs.txt` are estimates.

@@ -337,6 +337,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G205: one named host that ends delays the aggregates and records of other hosts **(open)**](g205-an-ended-named-host-delays-aggregates.md)
 - [G206: an alert runs ahead of the waiting recorder in its own group, and pages falsely](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md)
 - [G207: a new pod that is cut off after its first sample makes an average page, and records wrong **(open)**](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
+- [G254: an edit during a cut marks records that are whole **(open)**](g254-an-edit-during-a-cut-marks-whole-records.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)

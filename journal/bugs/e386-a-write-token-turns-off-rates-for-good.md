@@ -35,4 +35,4 @@ The route needs the scope `rules`, and refuses a `to_ms` that is over a minute a
 
 ## What it costs
 
-`rules replay --record` needs the scope `rules` for a rule that may sample deltas.
+`rules replay --record` needs the scope `rules` in a tenant that has deltas. The first fix asked that of nearly every rule in any tenant, which `TestOnlyWhoMayWriteRulesRecordsPastTheDropRules` showed.

@@ -91,23 +91,32 @@ func (o oddTenant) query() {
 		"sum_over_time(X[5s])", "avg_over_time(X[5s])", "sum(sum_over_time(X[5s:1s]))", "histogram_quantile(0.9, X)",
 		"histogram_quantile(0.1, sum(rate(X[9s])))", "histogram_fraction(-1, 2, X)", "histogram_stddev(X)", "histogram_count(rate(X[5s]))",
 	} {
-		for _, selector := range []string{`odd_v{__temporality__=""}`, `odd_v{__temporality__="delta"}`} {
-			query := strings.ReplaceAll(expr, "X", selector)
-			a := o.send(oddRequest{path: fmt.Sprintf("/api/v1/query_range?partial_response=false&step=1&start=%d&end=%d&query=%s",
-				o.began, o.began+oddSeconds, url.QueryEscape(query))})
-			assert.Equal(o.t, http.StatusOK, a.status, "%s, %s: %.300s", o.name, query, a.body)
+		for _, temporality := range []string{"", "delta"} {
+			// The formats are several writers of one series, so only an answer that names its writers is complete.
+			for _, writers := range []string{``, `__replica__!~"second-writer-.+"`, `__replica__=~"second-writer-.+"`} {
+				query := strings.ReplaceAll(expr, "X", fmt.Sprintf("odd_v{__temporality__=%q, %s}", temporality, writers))
+				a := o.send(oddRequest{path: fmt.Sprintf("/api/v1/query_range?partial_response=%t&step=1&start=%d&end=%d&query=%s",
+					writers == "", o.began, o.began+oddSeconds, url.QueryEscape(query))})
+				assert.Equal(o.t, http.StatusOK, a.status, "%s, %s: %.300s", o.name, query, a.body)
+			}
 		}
 	}
 }
 
 func (o oddTenant) readRemotely() {
-	read := func(kind prompb.ReadRequest_ResponseType) string {
-		query := &prompb.Query{EndTimestampMs: time.Now().UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "odd_v"}}}
+	readOf := func(kind prompb.ReadRequest_ResponseType, secondWriters prompb.LabelMatcher_Type) string {
+		query := &prompb.Query{EndTimestampMs: time.Now().UnixMilli(), Matchers: []*prompb.LabelMatcher{
+			{Name: "__name__", Value: "odd_v"}, {Type: secondWriters, Name: "__replica__", Value: "second-writer-.+"},
+		}}
 		body, err := (&prompb.ReadRequest{Queries: []*prompb.Query{query}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}).Marshal()
 		require.NoError(o.t, err)
 		a := o.send(oddRequest{"/api/v1/read", string(snappy.Encode(nil, body)), []string{"Content-Type", "application/x-protobuf"}})
 		require.Equal(o.t, http.StatusOK, a.status, "%s, %v: %.300s", o.name, kind, a.body)
 		return a.body
+	}
+	read := func(kind prompb.ReadRequest_ResponseType) string {
+		readOf(kind, prompb.LabelMatcher_RE)
+		return readOf(kind, prompb.LabelMatcher_NRE)
 	}
 	var samples prompb.ReadResponse
 	body, err := snappy.Decode(nil, []byte(read(prompb.ReadRequest_SAMPLES)))

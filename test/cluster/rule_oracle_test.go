@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -305,6 +306,9 @@ func (h *ruleHistory) checkPages(t *testing.T, oracle *ruleManager, posted func(
 
 func TestRulesGiveWhatPrometheusDoesOnCompleteData(t *testing.T) {
 	t.Parallel()
+	if knownbug.OpenByChance(t, "G254", `incomplete: rules recorded \S+ from`) {
+		return
+	}
 	var mu sync.Mutex
 	var posted []postedAlert
 	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

@@ -11,6 +11,9 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // Each point comes with its series' labels, as from Prometheus. Decoded at once they would fill the node.
@@ -47,7 +50,9 @@ func TestMoreSeriesThanASmallNodeCanHoldAreAskedToWaitForMemory(t *testing.T) {
 		asLines bool
 	}{{150_000, false}, {300_000, false}, {130_000, true}} {
 		t.Run(strconv.Itoa(c.series), func(t *testing.T) {
-			n, body := start(t, 1, "--memory=128MiB").Nodes[0], remoteWrite(pointOfEachMetric(c.series)...)
+			// Under the race detector, a request of this size takes a busy machine longer than a write may.
+			small := localcluster.Config{Binary: clustertest.Build(t), Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--memory=128MiB"} }}
+			n, body := clustertest.Start(t, small).Nodes[0], remoteWrite(pointOfEachMetric(c.series)...)
 			send := func() answer { return post(n.URL, body) }
 			if c.asLines {
 				var lines []byte

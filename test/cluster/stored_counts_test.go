@@ -66,6 +66,11 @@ func TestOnlyWhoMayWriteRulesRecordsPastTheDropRules(t *testing.T) {
 
 	require.JSONEq(t, `{"copy": 0}`, shell{node: n}.run(t, command+" --token "+sender, 3, "30 of 30 points", "metric_relabel_configs", "rules scope"))
 	require.JSONEq(t, `{"copy": 30}`, shell{node: n}.run(t, command+" --token "+author, 0))
+
+	delta := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "orders", "sum": {"aggregationTemporality": 1,
+		"isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": 1}]}}]}]}]}`, time.Now().UnixNano())
+	require.Equal(t, 2, postUntilFinal(t, n.URL+"/v1/metrics", delta, append(bearer(sender), "Content-Type", "application/json")...).status/100)
+	shell{node: n}.run(t, command+" --token "+sender, 1, "needs the rules scope")
 }
 
 func TestAReplayLosesNoPointWhereASeriesPassesBetweenTwoRules(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // announce has the cluster note a rule that samples deltas, before its points are written.
@@ -20,8 +21,15 @@ func (r *Replay) announce(ctx context.Context, rec Member, windows grid) error {
 	err := client.Retry(ctx, patience, func(error) {}, func() error {
 		return r.Cluster.Call(ctx, http.MethodPost, "/api/v1/rules/replayed", rule, new(any))
 	})
-	if err != nil {
+	// A note needs the scope rules, but a tenant without deltas needs no note.
+	if err != nil && (client.StatusOf(err) != http.StatusForbidden || r.mayHaveDeltas(ctx)) {
 		return fmt.Errorf("rule %s: %w", rec.Rule.Name, err)
 	}
 	return nil
+}
+
+func (r *Replay) mayHaveDeltas(ctx context.Context) bool {
+	var listed struct{ Data []string }
+	path := "/api/v1/label/" + model.TemporalityLabel + "/values?start=0&partial_response=false"
+	return r.Cluster.Call(ctx, http.MethodGet, path, nil, &listed) != nil || len(listed.Data) > 0
 }
