@@ -27,7 +27,7 @@ We kept each of these fixes, because the bug that it ends does more harm.
 | [G251](bugs/g251-a-reboot-without-the-bucket-waits-for-it.md): a node that reboots while a peer and the bucket are down waits | No lost write after a machine is rolled back |
 | [G254](bugs/g254-an-edit-during-a-cut-marks-whole-records.md): an edit during a cut can mark records that are whole | No unmarked answer from records that lack late samples |
 
-One fault test has [a looser limit](changed-tests/a-sum-waits-for-a-members-gap.md), and a second reader found three more changes [not as strict](changed-tests/README.md).
+One fault test has [a looser limit](changed-tests/a-sum-waits-for-a-members-gap.md), and second readers found six more changes [not as strict](changed-tests/README.md).
 
 ## What they cost
 

@@ -11,7 +11,7 @@ If a recording rule or its group's interval is edited around a site's cut, its r
 ## How it showed
 
 `TestRulesGiveWhatPrometheusDoesOnCompleteData` failed in four runs of four at 7c194b7b, with `incomplete: rules recorded r_typed from …`. In three of them we accepted the loss while the test waited, and every record then matched Prometheus's. f5a61808 has no such marks.
-Which history fails depends on timing, so the test is marked as failing by chance. A run that shows this bug can hide another.
+That test now accepts the loss before it compares the records. `TestAnEditDuringACutMarksNoWholeRecords` is the same without that, and is marked as failing by chance.
 
 ## The cause
 

@@ -76,7 +76,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of the probation, and of the senders' votes](running-time.md)
 - [The tests of second values, of deltas and of slow exemplars](second-values-and-deltas.md)
 - [Second writers are stored apart](second-writers-are-stored-apart.md)
-- [Four tests that the first full runs of 0.6 failed](second-writers-stale-intakes-and-notices.md)
+- [Five tests that the first full runs of 0.6 failed](second-writers-stale-intakes-and-notices.md)
 - [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
 - [Two marked tests of Datadog's host tags](stamps-that-merge-nothing.md)

@@ -28,7 +28,12 @@ func (r *Replay) announce(ctx context.Context, rec Member, windows grid) error {
 	return nil
 }
 
+// mayHaveDeltas counts the records that were sampled from deltas, which may have outlived those.
 func (r *Replay) mayHaveDeltas(ctx context.Context) bool {
+	var notes struct{ Samplings []any }
+	if r.Cluster.Call(ctx, http.MethodGet, "/api/v1/notes", nil, &notes) != nil || len(notes.Samplings) > 0 {
+		return true
+	}
 	var listed struct{ Data []string }
 	path := "/api/v1/label/" + model.TemporalityLabel + "/values?start=0&partial_response=false"
 	return r.Cluster.Call(ctx, http.MethodGet, path, nil, &listed) != nil || len(listed.Data) > 0
