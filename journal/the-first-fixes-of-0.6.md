@@ -48,6 +48,7 @@ That is about 7% more cores, which we have not traced. A firing or recording rul
 
 - **A condition on the cluster version was inverted in two places,** so a deletion at version 11 wrote a field that f5a61808 refuses. That broke every rollback. Three tests of the upgrade showed it, but only in the first full run of CI.
 - **Nobody had run the tests of real processes on the merged fixes.** Six failed for other reasons than a crowded machine. One was a fault in the fix of E386, one is G254, and one lacked a row for a new route. [The others were changed](changed-tests/second-writers-stale-intakes-and-notices.md).
+- **Seed 2 of `TestWrongClocks` replayed differently in 4 runs of 72.** A node with a wrong clock took the time of whichever peer a map gave first, and those differ by a millisecond. It now goes by their order, and 100 runs were alike.
 - **The fix for E348 was undone.** It kept resolutions back, and old spells still paged 700 s after the last fault.
 - **A full run of CI starved.** The host withheld half of the machine's cores, and the pool still reserved all 32. Six fault runs timed out. We ran four of them again with priority, and they passed. [The pool](one-pool-for-ci.md) now leaves out what the host withholds.
 - **Many new tests were never seen to fail without their fix.** For those, only the outside test's script showed the bug before and its absence after. Most new rows of `test/pool/costs.txt` are estimates.
@@ -59,4 +60,3 @@ Each was seen once, and has no page.
 - A paused node of the old cluster woke after the yield, and a complete answer of that cluster lacked 99 samples. The exception for an old node that is cut off may cover it.
 - In the same run, which had a deletion and backfill, the gap was not filled within 120 s.
 - On an overloaded machine, the first cluster had no record of the last minute, and the new one had all eight two seconds later.
-- `TestWrongClocks` with seed 2 differed by 1 ms when it was replayed.

@@ -3,6 +3,8 @@ package heartbeat
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -90,7 +92,8 @@ func (s *Sender) checkSkew() {
 	var skew int64
 	var outvoting, disputing []int64 // the skews that other nodes report
 	voters, against := 0, 0
-	for id, node := range s.peers {
+	for _, id := range slices.Sorted(maps.Keys(s.peers)) { // Their skews differ a little, and a replay must pick the same.
+		node := s.peers[id]
 		if node.answered < s.last-unheardTimeout {
 			delete(s.peers, id)
 			continue
