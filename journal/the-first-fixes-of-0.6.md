@@ -44,13 +44,16 @@ One fault test has [a looser limit](changed-tests/a-sum-waits-for-a-members-gap.
 
 That is about 7% more cores, which we have not traced. A firing or recording rule now takes two queries a window, where it took one.
 
+`make check-cost OLD=f5a61808` ran once on 2dee7e0b, beside other tests, while the host withheld half of the cores. It gave 2.93 cores before and 2.82 after, and 8.92 and 8.85 GiB. Rules took 1.47 times as much.
+Dashboard p99 was 678 and 593 ms, and write p99 631 and 812 ms. Those times are the crowded machine's, so the run needs repeating on a quiet one.
+
 ## What went wrong
 
 - **A condition on the cluster version was inverted in two places,** so a deletion at version 11 wrote a field that f5a61808 refuses. That broke every rollback. Three tests of the upgrade showed it, but only in the first full run of CI.
 - **Nobody had run the tests of real processes on the merged fixes.** Six failed for other reasons than a crowded machine. One was a fault in the fix of E386, one is G254, and one lacked a row for a new route. [The others were changed](changed-tests/second-writers-stale-intakes-and-notices.md).
 - **Seed 2 of `TestWrongClocks` replayed differently in 4 runs of 72.** A node with a wrong clock took the time of whichever peer a map gave first, and those differ by a millisecond. It now goes by their order, and 100 runs were alike.
 - **The fix for E348 was undone.** It kept resolutions back, and old spells still paged 700 s after the last fault.
-- **A full run of CI starved.** The host withheld half of the machine's cores, and the pool still reserved all 32. Six fault runs timed out. We ran four of them again with priority, and they passed. [The pool](one-pool-for-ci.md) now leaves out what the host withholds.
+- **A full run of CI starved.** The host withheld half of the machine's cores, and the pool still reserved all 32. Six fault runs timed out. We ran four of them again with priority, and they passed. [The pool](one-pool-for-ci.md) now leaves out what the host withholds. With that, 52 of 53 passed, and `fan-out` did when run again with priority. No run of `.ci/run` has passed in one piece; we ran its stages apart.
 - **Many new tests were never seen to fail without their fix.** For those, only the outside test's script showed the bug before and its absence after. Most new rows of `test/pool/costs.txt` are estimates.
 
 ## Leads
