@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/notify/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/notify/pager/match"
 	pagerplan "github.com/harborlight/tidemark/internal/notify/pager/plan"
 	"github.com/harborlight/tidemark/internal/notify/pager/plan/amtest"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
@@ -148,6 +149,7 @@ func (l *audienceLog) Notify(ctx context.Context, alerts ...*alert.Alert) amnoti
 }
 
 func (h muteHistory) startAlertmanager(t *testing.T, log *audienceLog) *mem.Alerts {
+	match.AllowAnyName() // It sets a variable of the library that silences read.
 	alerts, silences := amtest.Start(t, h.config, log)
 	for host, s := range h.silences {
 		require.NoError(t, silences.Set(t.Context(), &silencepb.Silence{
