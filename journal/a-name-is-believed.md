@@ -16,8 +16,6 @@ The search for a second source of a shared sum went with it, since it only serve
 ## The cost
 
 - A lone host with a name of its own gets `TidemarkSourceSilent` after 105 s, and its own page only at a release or after two hours.
-- Meanwhile its tenant's aggregates and records wait, as for any silent source ([G205](bugs/g205-an-ended-named-host-delays-aggregates.md)).
+- Meanwhile the aggregates and records that read its series wait. All others did too, until [G205](bugs/g205-an-ended-named-host-delays-aggregates.md) was fixed.
 - Such hosts no longer make room in a tenant's table of 1,024 sources while they are heard.
 - A named sender of sums without a target that ends for good is awaited for as long as its tenant has any shared sum, even if it shared none.
-
-Writes of named sources get a little cheaper, since their labels are no longer compared. That was not measured.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 func TestWhichSeriesAreOneHosts(t *testing.T) {
@@ -44,4 +46,17 @@ func TestWhichSeriesAreOneHosts(t *testing.T) {
 			require.Equal(t, test.several, all.areSeveral(), name)
 		}
 	}
+}
+
+// Three hosts call their exporter by one name, and differ only in a label of their own. One has just moved to another node.
+func TestHostsThatShareAnInstanceAreAwaitedAfterSomeSeriesHaveMoved(t *testing.T) {
+	const symptom = "two hosts are taken for one"
+	if knownbug.Open(t, "E519", symptom) {
+		return
+	}
+	var left hosts
+	for _, box := range []string{"a", "b"} {
+		left.add(model.FromStrings("__name__", "load", "instance", "exporter:9100", "box", box))
+	}
+	require.False(t, tally{Tally: watermark.Tally{Series: 3, Silent: 2}, Hosts: &left}.isBelieved(), symptom)
 }

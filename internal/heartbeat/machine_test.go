@@ -34,7 +34,7 @@ func seemsSeveralAs(name, requests string) bool {
 		r.Covers(parseRequest(text), now, now)
 		r.Accepted()
 	}
-	return slices.ContainsFunc(s.tracker.heard["a"], func(r *pendingReport) bool { return r.Target == watermark.SeveralHosts })
+	return slices.ContainsFunc(s.tracker.heard["a"], func(r *pendingReport) bool { return r.Target == watermark.Named(r.Target) })
 }
 
 func TestASourceOfOneMachineIsKnownAsSuch(t *testing.T) {

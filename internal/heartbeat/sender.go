@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -66,6 +67,8 @@ type SenderConfig struct {
 	Placement Placement
 	// Template gives the settings to assume for a tenant that cannot be looked up. Nil means the defaults.
 	Template func() tenant.Settings
+	// ClusterVersion decides what the partitions can be told. Nil means the newest.
+	ClusterVersion func() release.Version
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool

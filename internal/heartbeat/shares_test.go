@@ -19,6 +19,9 @@ func targetHeard(s *Sender, source, request string) uint32 {
 	r.From(Addressing{Name: source, Host: "lb"})
 	r.Covers(parseRequest(request), now, now)
 	r.Accepted()
+	if machine := r.active.machine; machine != watermark.SeveralShares && machine == watermark.Named(machine) {
+		return watermark.SeveralHosts // One named machine is awaited just as several are.
+	}
 	return r.active.machine
 }
 

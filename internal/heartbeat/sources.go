@@ -65,11 +65,11 @@ func (s *Sender) addressOf(a Addressing) string {
 
 // senderOf returns the source and the machine of a request that has been read.
 func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.Identity, target uint16) (source string, machine uint32) {
-	if f.entrance == "" && f.source != "" {
-		return f.source, s.machineOfNamed(f, batch)
-	}
 	r := s.sites.beginReading(batch)
 	defer s.sites.endReading(r)
+	if f.entrance == "" && f.source != "" {
+		return f.source, s.machineOfNamed(f, r, id)
+	}
 	if f.entrance != "" {
 		var left []string
 		source, left = s.sites.of(entrance{f.terms.Tenant, f.entrance}, f.address, r, s.mono())
@@ -87,12 +87,15 @@ func (s *Sender) senderOf(f *activeRequest, batch []model.Series, id watermark.I
 // machineOfNamed is for a source with an X-Tidemark-Source. That is always awaited when it falls silent, since labels
 // cannot tell one host from a site whose pods share a name. Sums without a target may be shared with other sources,
 // whose requests this node may never see.
-func (s *Sender) machineOfNamed(f *activeRequest, batch []model.Series) uint32 {
+func (s *Sender) machineOfNamed(f *activeRequest, r *readRequest, id watermark.Identity) uint32 {
 	seed := xxh3.HashStringSeed(f.source, xxh3.HashString(f.terms.Tenant))
-	if namesNoTarget(batch) && s.lookalikes.stillAdds(seed, batch, s.mono()) {
+	if namesNoTarget(r.batch) && s.lookalikes.stillAdds(seed, r.batch, s.mono()) {
 		return watermark.SeveralShares
 	}
-	return watermark.SeveralHosts
+	if s.cfg.ClusterVersion != nil && s.cfg.ClusterVersion().WritesV11() {
+		return watermark.SeveralHosts
+	}
+	return watermark.Named(s.lookalikes.machineOf(r, id, seed))
 }
 
 // reportLeft tells the partitions of a request's tenant that a site is no more.

@@ -38,7 +38,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Zone: n.self.Zone, ExternalURL: n.cfg.ExternalURL, Probe: newProbe(n.cfg.ExternalURL, n.cfg.Logger),
 			Template: n.catalog.Template, CatchUp: n.catchUpWithClients, Overloaded: n.scheduler.Overloaded, NotBefore: release.NotBefore(),
-			Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+			ClusterVersion: n.clusterVersion, Network: n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run, n.sender.RunProbes, n.probeRefusingNodes)
 		n.tasks = append(n.tasks, func(ctx context.Context) error { return n.server.Sweep(ctx, service.Pace, n.listener.Hurry()) })

@@ -8,6 +8,9 @@ import "slices"
 // Invariant: while a sender delivers points from an outage, the watermark stays where that outage stopped it. The hold
 // of each such request begins there, and passes that on to the next. A sender that is always late holds no longer than
 // its points are from before the outage's end. If the date is ahead, new points seem to be so too: see mayBeByWrongDate.
+//
+// A backlog that is interrupted has not ended. Its last stored request holds until the next, for as long as the sender is
+// cut off or its tries fail. Later troubles do not inherit that hold, or one that stays behind would never get past it.
 
 // keptBack is the time of an outage, in which a sender may have kept its points back.
 type keptBack struct {
@@ -59,4 +62,27 @@ func (s *State) mayBeByWrongDate(h *Hold) bool {
 	staysBehind := func(w *witness) bool { return !w.settled && w.trailedAt >= w.steadySince+minute }
 	t := s.trials[h.Tenant]
 	return h.From < s.leaptAt && (t == nil || slices.ContainsFunc(t.witnesses, staysBehind))
+}
+
+func (s *State) isOutagesBacklog(t *trouble) bool {
+	return s.version >= versionResumedBacklogs && t.outageEnd != 0 && t.backlog.longest != 0
+}
+
+// noteFailureInBacklog awaits the retry of a failed request that has points of a backlog's outage.
+func (s *State) noteFailureInBacklog(t *trouble, h *Hold) {
+	if s.isOutagesBacklog(t) && h.Kind.isFailure() && !h.Unread && h.From <= t.outageEnd {
+		t.backlog.longest = max(t.backlog.longest, h.Until)
+	}
+}
+
+// noteCutInBacklog awaits a source that has been silent since about the backlog's last request, and its retry afterwards.
+func (s *State) noteCutInBacklog(team *team, t *trouble) {
+	// A sender's other queues stop within this time of the one that made that request.
+	const otherQueues = 10 * second
+	stoppedWithIt := func(d *doubt) bool {
+		return !d.closed && d.source != nil && max(d.source.last-t.backlog.since, t.backlog.since-d.source.last) <= otherQueues
+	}
+	if team != nil && s.isOutagesBacklog(t) && slices.ContainsFunc(team.doubts, stoppedWithIt) {
+		t.backlog.longest = max(t.backlog.longest, s.now+team.Horizon)
+	}
 }

@@ -397,7 +397,9 @@ func (s *State) addDoubts(o Outlook, terms Terms) Outlook {
 		if isBack || (d.source != nil && d.source == t.whole()) {
 			own.Unseen = min(own.Unseen, mark)
 		}
-		own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
+		if s.awaitsNewSeries(d) {
+			own.Unseen = min(own.Unseen, max(mark, o.Limit-terms.Horizon))
+		}
 	}
 	own.Troubles = foldSources(own.Troubles)
 	own.Waits = mergeWaits(s.waitsOf(t, func(*doubt) bool { return true }), s.flappingWaits(t))

@@ -18,6 +18,7 @@ type Heard struct {
 	// At is the time of the latest, and Age that of their oldest point on arrival, in whole seconds' milliseconds.
 	At, Age int64
 	// Target is NoHost, SeveralHosts, OnlyShares, SeveralShares, HasLeft, or a number for the one machine that they were about.
+	// See also Named.
 	Target uint32
 	// Home is the intake's address if the latest request came straight to it, and zero if it came through a load
 	// balancer.

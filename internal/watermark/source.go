@@ -234,7 +234,9 @@ func (c *source) isOverdue(clock int64) bool { return clock > c.dueBy() && c.isF
 // runningSince is the earliest that a series was last written, if it was running when the source was last heard.
 func (c *source) runningSince() int64 { return c.last - max(c.gap, Recent) }
 
-func (c *source) hasSeveralHosts() bool { return c.target == SeveralShares || c.hasSeveralTargets() }
+func (c *source) hasSeveralHosts() bool {
+	return c.target == SeveralShares || c.isNamedMachine() || c.hasSeveralTargets()
+}
 
 func (c *source) hasSeveralTargets() bool { return c.severalAt > c.last-max(2*c.gap, Recent) }
 

@@ -25,6 +25,8 @@ type host struct {
 	stopped bool
 	// roams says that no header shows a load balancer, and that it comes to a different intake each time.
 	roams bool
+	// named says that its source is an X-Tidemark-Source.
+	named bool
 	// home is the address of the only intake that it knows, or zero.
 	home uint32
 	// written and via are what the shard remembers.
@@ -49,6 +51,8 @@ type rig struct {
 	deleted  string // a token
 	next     Tick
 	arrivals []Arrival
+	// written has the series that backlogs name.
+	written map[model.SeriesID]int64
 	// applyWith, if it is set, takes the place of apply.
 	applyWith func(entry []byte)
 }
@@ -116,6 +120,9 @@ func (r *rig) pass(d int64) {
 				continue
 			}
 			reports = append(reports, &Report{h.Source, Heard{At: r.now, Age: h.backlog(r.now), Target: uint32(i + 2), Home: h.home}})
+			if h.named {
+				reports[len(reports)-1].Target = Named(uint32(i + 2))
+			}
 			if h.roams {
 				reports[len(reports)-1].Home = AddressOf(r.beats[1+r.now/second%4].Name)
 			}
@@ -137,9 +144,13 @@ func (r *rig) delay(t Terms) int64 { return r.now - t.Lateness - r.state.MarkFor
 func (r *rig) outlook(t Terms) Outlook { return r.state.Outlook(t).WithPatience(r.patience) }
 
 func (*rig) CountSeries(uint32, int64) map[string]SeriesCount { return nil }
-func (*rig) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 func (*rig) TenantsOf(uint32) []string                        { return nil }
 func (*rig) ForgetRoaming()                                   {}
+
+func (r *rig) LastWritten(_ string, id model.SeriesID) (int64, bool) {
+	at, known := r.written[id]
+	return at, known
+}
 
 func (r *rig) CountRunning(selections []Selection) []int {
 	counts := make([]int, len(selections))

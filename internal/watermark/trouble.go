@@ -64,7 +64,7 @@ func (s *State) Needs(h Hold) bool {
 		prolongs := func(old *trouble) bool {
 			return (old.request.isRetriedBy(&h) || s.mayShareQueue(old, &h)) && old.until < h.Until
 		}
-		if !slices.ContainsFunc(known, t.isCoveredBy) || slices.ContainsFunc(known, prolongs) {
+		if !s.isCovered(&t, known...) || slices.ContainsFunc(known, prolongs) {
 			return true
 		}
 	}
@@ -107,6 +107,8 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 		t.backlog = backlog{series: h.BacklogSeries, since: s.Heard(), longest: h.Longest}
 		if trails { // It is not catching up, so its next request may be a whole interval away.
 			t.backlog.longest = h.Seen + h.Horizon
+		} else if s.isOutagesBacklog(&t) && h.Longest > h.Until { // Its next request may fail unseen, and be tried again.
+			t.backlog.longest = max(h.Longest, h.Seen+h.Horizon)
 		}
 	}
 	return t, true
@@ -201,6 +203,7 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
 		t.noteEarlierTry(old, &h)
+		s.noteFailureInBacklog(old, &h)
 		if s.mayShareQueue(old, &h) {
 			old.prolongQueue(&h)
 		}
@@ -208,10 +211,10 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 			t.origin.continueFrom(&old.origin)
 		}
 	}
-	if slices.ContainsFunc(troubles, t.isCoveredBy) {
+	if s.isCovered(&t, troubles...) {
 		return
 	}
-	troubles = append(slices.DeleteFunc(troubles, func(old *trouble) bool { return old.isCoveredBy(&t) }), new(t))
+	troubles = append(slices.DeleteFunc(troubles, func(old *trouble) bool { return s.isCovered(old, &t) }), new(t))
 	if len(troubles) > maxTroubles {
 		troubles = s.mergeNearest(troubles, h.Terms)
 	}
@@ -224,6 +227,14 @@ func (o *origin) continueFrom(old *origin) {
 	if old.reason == o.reason {
 		o.detail = cmp.Or(o.detail, old.detail)
 	}
+}
+
+// isCovered reports whether one of the others stands for a trouble. No refusal stands for an outage's backlog, which may
+// have to outlast it.
+func (s *State) isCovered(t *trouble, others ...*trouble) bool {
+	return slices.ContainsFunc(others, func(other *trouble) bool {
+		return t.isCoveredBy(other) && (other.kind == t.kind || !s.isOutagesBacklog(t))
+	})
 }
 
 // isCoveredBy reports whether the other trouble awaits all that this one does, for at least as long.

@@ -26,4 +26,5 @@ const (
 	versionLookingAgain       = 12
 	versionExitedZones        = 12
 	versionDeletedTroubles    = 12
+	versionResumedBacklogs    = 12
 )

@@ -1,21 +1,31 @@
-# E510: a backlog's hold ends after ten quiet seconds
+# E510: a backlog that was interrupted let the watermark pass what had not come
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Senders that fail unseen
-
-**This bug is open.**
-
-## Known issue
-
-A backlog's hold ends once its sender makes no request for 10 s. The watermark then passes what has not come. A backlog that is cut off again keeps only its last three minutes. No test shows it yet.
-
 ## How it showed
 
-An outside review of f5a61808 found it in the journal, the manual and the code.
+An outside review of f5a61808 found it in the journal and the code. `TestABacklogThatIsInterruptedKeepsTheWatermarkAtItsStart` then showed it with its first seed.
 
-- **Takes:** An ordinary fault
-- **Promise:** B1, B13
-- **Source:** V100, "What it costs"; `backlogHold` in `internal/heartbeat/tracker.go`
+## The cause
+
+The last stored request of a backlog held for 10 s, or for half a retry horizon if even its newest point was late. A sender may back off for a whole horizon.
+A cut or a refusal in the middle of a backlog inherited only the last three minutes of the outage, as if the rest were mere suspicion.
+
+## The fix
+
+The hold of an outage's backlog waits a whole horizon for the sender's next request. That time does not run while its source is silent, or while requests with points of that outage fail (`watermark/backlog_order.go`). It needs cluster version 12.
+
+Two other ways lost on paper:
+
+- **Hold a horizon after every old request.** Each outage would end later by the senders' backoff, also when they catch up at once.
+- **Let refusals and silences inherit the whole outage.** Each of them is an outage with a later end, and so renews the hold. A sender that stays a minute behind under throttling would stop the watermark for good.
+
+Our first try still failed after refusals. One refusal stood for the backlog's trouble, which was then dropped, and the next refusal inherited three minutes.
+
+## What it costs
+
+If the series by which a backlog is followed has ended, the watermark moves up to 90 s after the last old request, where it took 45.
+
+## The tests
+
+The test above plays backoffs, cuts and failed tries at random. `TestABacklogEndsSoonAfterItsSenderHasCaughtUp` and `TestOtherSendersFailuresDoNotProlongABacklog` are the other side. No run of real processes has shown the bug or its fix.

@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-One host's own link is cut for over 105 s, or one sender is always later than the retry horizon. It pages, and its samples come afterwards. The first may have no fix. The second leaves evidence. Neither is listed. No test shows it yet.
+One host's own link is cut for over 105 s, or one sender is always later than the retry horizon. It pages, and its samples come afterwards.
 
 ## How it showed
 
@@ -19,3 +19,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** An ordinary fault
 - **Promise:** B1
 - **Source:** `README.md`, "Limits"; `docs/watermark.md`, assumptions 1 and 2
+
+## The marked test
+
+`TestAHostWhoseOwnLinkIsCutForFourMinutesDoesNotPage`, in `test/sim/alerts`. [A33](a33-a-cluster-that-starts-with-its-clocks.md) has the test of senders that are always late.

@@ -10,7 +10,7 @@ Cause: Hosts and sites
 
 ## Known issue
 
-Several hosts share one `instance`. Without a host label or `up` they pass for one host just after some series have moved, and page in a cut. `sum by (instance)` also does not await such a host that has never been seen. No test shows it yet.
+Several hosts share one `instance`. Without a host label or `up` they pass for one host just after some series have moved, and page in a cut. `sum by (instance)` also does not await such a host that has never been seen.
 
 ## How it showed
 
@@ -19,3 +19,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** A rare combination
 - **Promise:** B1
 - **Source:** V1250 and T316, "What is left"; `influence.safe` in `internal/rules/influence.go`
+
+## The marked test
+
+`TestHostsThatShareAnInstanceAreAwaitedAfterSomeSeriesHaveMoved`, in `internal/heartbeat`. It does not show the part about `sum by (instance)`.

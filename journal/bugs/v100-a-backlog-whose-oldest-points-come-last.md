@@ -20,7 +20,7 @@ We first meant to renew the outage's wait with each late point. That would end e
 
 The watermark no longer follows a backlog that takes over a retry horizon, but moves when that is through. Series without a gap page early meanwhile, as before.
 
-A backlog still ends if its sender makes no request for 10 s. One that is cut off again passes on only the last three minutes. After a stop of the cluster, a backlog [must be seen to shrink](v1251-rules-stood-for-as-long-as-the-date-was-ahead.md).
+A backlog that was interrupted [still ended too soon](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md). After a stop of the cluster, a backlog [must be seen to shrink](v1251-rules-stood-for-as-long-as-the-date-was-ahead.md).
 
 ## The tests
 

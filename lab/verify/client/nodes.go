@@ -257,9 +257,9 @@ func (n *Nodes) delete(ctx context.Context, node int, path, tenant string) error
 }
 
 // Insist repeats a request on whichever node is ready until it succeeds, is
-// refused for good with a 4xx, or ctx ends.
+// refused for good with a 4xx, or ctx ends. A deletion that finds nothing when it is repeated has succeeded before.
 func (n *Nodes) Insist(ctx context.Context, method, path, tenant string, body []byte) ([]byte, error) {
-	for {
+	for repeated := false; ; repeated = true {
 		node := n.Pick()
 		if node == record.NoNode {
 			node = n.any()
@@ -267,7 +267,7 @@ func (n *Nodes) Insist(ctx context.Context, method, path, tenant string, body []
 		attempt, cancel := context.WithTimeout(ctx, 15*time.Second)
 		reply, err := n.Call(attempt, node, method, path, tenant, body)
 		cancel()
-		if err == nil {
+		if err == nil || (repeated && method == http.MethodDelete && status(err) == http.StatusNotFound) {
 			return reply, nil
 		}
 		if status(err)/100 == 4 || !agents.Sleep(ctx, 250*time.Millisecond) {
