@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock/timeline"
 	"github.com/harborlight/tidemark/internal/model"
@@ -109,7 +110,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		set, err := r.store.Select(ctx, shard.Selection{
 			Tenant: t.ID, Partitions: []model.Partition{r.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
 			KeepTallies: true, ReplicaLabel: t.Settings.HAReplicaLabel,
-		})
+		}, budget.Unlimited{}) // This is a command's process, and no node.
 		if err != nil {
 			return err
 		}

@@ -454,7 +454,7 @@ func (c *cluster) stored(id string) map[string][]float64 {
 	t, _ := c.Tenant(id)
 	values := map[string][]float64{}
 	for _, p := range t.Layout.Partitions() {
-		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []model.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2})
+		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []model.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2}, budget.Unlimited{})
 		require.NoError(c.t, err)
 		for i := range set.Len() {
 			var samples shard.Samples

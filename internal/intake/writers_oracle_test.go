@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -188,7 +189,7 @@ func (h *writerHistory) halves(t *testing.T, minT, maxT int64) (all map[string][
 		set, err := h.nodes[2].store.Select(t.Context(), shard.Selection{
 			Tenant: h.id, Partitions: owner.Layout.Partitions(), MinT: h.began + minT, MaxT: h.began + maxT, ReplicaLabel: "__replica__",
 			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".*jobs_count"), labels.MustNewMatcher(kind, "__replica__", value)},
-		})
+		}, budget.Unlimited{})
 		require.NoError(t, err)
 		return set
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -164,7 +165,7 @@ func TestWritersStayApartThroughAResharding(t *testing.T) {
 		set, err := c.nodes[2].store.Select(t.Context(), shard.Selection{
 			Tenant: h.id, Partitions: wide.Layout.Partitions(), MinT: h.began + second, MaxT: h.began + minute, ReplicaLabel: "__replica__",
 			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__replica__", "")},
-		})
+		}, budget.Unlimited{})
 		require.NoError(t, err)
 		defer set.Close()
 		for i := range set.Len() {

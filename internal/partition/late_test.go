@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/release"
@@ -36,7 +37,7 @@ func (s *solo) writeHalf(t *testing.T, at int64) {
 
 func (s *solo) late(t *testing.T) pair.Late {
 	all := shard.Selection{Tenant: "team", Partitions: []model.Partition{s.ID()}, MaxT: math.MaxInt64, ForRule: true}
-	set, err := s.set.store.Select(t.Context(), all)
+	set, err := s.set.store.Select(t.Context(), all, budget.Unlimited{})
 	require.NoError(t, err)
 	defer set.Close()
 	return set.Late(0)

@@ -206,22 +206,21 @@ func (s *Source) readSlice(ctx context.Context, sel shard.Selection, part slice,
 	}
 	defer give()
 	bytes = max(taken-forPages, smallSelection) // A node that is nearly full gives less.
-	labelBytes := bytes / 2
 	sel.MaxSeries = int(bytes / 2 / bytesPerSeries)
-	sel.Reserve = func(n int) error {
-		if labelBytes -= int64(n); labelBytes < 0 {
+	left := bytes/2 + shard.BytesPerSelected*int64(sel.MaxSeries) // Half is for labels.
+	set, err := s.cfg.Store.SelectStored(ctx, sel, budget.PayerFunc(func(n int64) error {
+		if left -= n; left < 0 {
 			return errSliceTooLarge
 		}
 		return nil
-	}
-	set, err := s.cfg.Store.SelectStored(ctx, sel, part.has)
+	}), part.has)
 	if errors.Is(err, shard.ErrTooManySeries) {
 		return errSliceTooLarge
 	} else if err != nil {
 		return err
 	}
 	defer set.Close()
-	labelBytes = math.MaxInt64 // It is too late to narrow the slice.
+	left = math.MaxInt64 // It is too late to narrow the slice.
 	return to.addSet(ctx, sel.Tenant, set)
 }
 

@@ -38,7 +38,7 @@ func TestTheHotPathsDoNotAllocate(t *testing.T) {
 	var samples Samples
 	var buf model.Labels
 	require.LessOrEqual(t, testing.AllocsPerRun(50, func() {
-		set, err := store.Select(t.Context(), sel)
+		set, err := store.Select(t.Context(), sel, bounded)
 		for i := 0; err == nil && i < set.Len(); i++ {
 			buf, err = set.Labels(i, buf), set.Read(t.Context(), i, &samples)
 		}

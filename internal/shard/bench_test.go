@@ -415,7 +415,7 @@ func (n *node) benchmarkQuery(b *testing.B, selections []Selection, read bool) {
 	var buf model.Labels
 	found, began := 0, cpuTime()
 	for i := 0; b.Loop(); i++ {
-		set, err := n.store.Select(b.Context(), selections[i%len(selections)])
+		set, err := n.store.Select(b.Context(), selections[i%len(selections)], bounded)
 		for j := 0; read && err == nil && j < set.Len(); j++ {
 			if j%PrefetchBatch == 0 {
 				set.Prefetch(j)

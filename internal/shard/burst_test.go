@@ -55,7 +55,7 @@ func BenchmarkBurst(b *testing.B) {
 		})
 		readers.Go(func() {
 			for ; !stop.Load(); time.Sleep(time.Millisecond) {
-				if set, err := store.Select(b.Context(), noisy); err == nil {
+				if set, err := store.Select(b.Context(), noisy, bounded); err == nil {
 					set.Close()
 				}
 			}

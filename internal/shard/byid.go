@@ -57,7 +57,7 @@ func (sh *Shard) findByID(ctx context.Context, s *idSearch) (*finder, error) {
 		_, wanted := s.positions[id]
 		return wanted
 	}
-	f, err := sh.store.newFinder(sel)
+	f, err := sh.store.newFinder(sel, bounded)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (sh *Shard) findByID(ctx context.Context, s *idSearch) (*finder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sh.store.findSeries(ctx, sel)
+	return sh.store.findSeries(ctx, sel, bounded)
 }
 
 // findKnown looks series up in a finder's only shard, and reports whether all are known. They have no labels.
@@ -181,7 +181,7 @@ func (fs *forgottenSeries) list(sh *Shard, s *idSearch) (forgottenList, error) {
 
 func (sh *Shard) findForgotten(ctx context.Context, sel Selection) (list forgottenList, _ error) {
 	sel.passOver = func(m *block.Meta) { list.unread = append(list.unread, m) }
-	f, err := sh.store.match(ctx, sel)
+	f, err := sh.store.match(ctx, sel, bounded, 0)
 	if err != nil {
 		return forgottenList{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -60,12 +61,10 @@ func (g *growth) advance(now int64, serial uint64) {
 	}
 }
 
-// Cardinality describes a tenant's known series in the given partitions. The home may be nil. If reserve
-// is not nil, it is told of the bytes that the tables take, and may forbid them.
-func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, home *Home, reserve func(bytes int) error) (Cardinality, error) {
-	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64, Reserve: reserve}
-	sel.Room = func(series int) error { return sel.reserve(bytesPerCountedSeries * series) }
-	f, err := s.match(ctx, sel)
+// Cardinality describes a tenant's known series in the given partitions. The home may be nil.
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, home *Home, memory budget.Payer) (Cardinality, error) {
+	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	f, err := s.match(ctx, sel, memory, bytesPerCountedSeries)
 	if err != nil {
 		return Cardinality{}, err
 	}
@@ -97,7 +96,7 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []mod
 		}
 		total += len(docs)
 	}
-	return summarize(ctx, total, all, recent, sel.reserve)
+	return summarize(ctx, total, all, recent, f.reserve)
 }
 
 func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, reserve func(int) error) (Cardinality, error) {

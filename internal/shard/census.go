@@ -64,36 +64,39 @@ func (s *Store) ListActive(ctx context.Context, sel Selection, counts func(model
 func (s *Store) eachActive(ctx context.Context, sel Selection, counts func(model.Labels) (bool, error), visit func(model.SeriesID)) error {
 	historyBefore := sel.MinT
 	sel.MinT, sel.MaxT = math.MinInt64, math.MaxInt64
-	f, err := s.match(ctx, sel)
+	f, err := s.match(ctx, sel, bounded, 0)
 	if err != nil {
 		return err
 	}
 	defer s.release(f)
+	var series model.Labels
 	var docs []index.Doc
 	var ids []model.SeriesID
 	for i, p := range f.shards {
-		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
-			_, newest := rec.Lifetime.Bounds()
-			if isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore; rec.IsActive() && !isHistory && !hasEnded(rec, sel.EndedBefore) && sel.Home.has(rec, p.partition) {
-				docs, ids = append(docs, doc), append(ids, rec.ID)
+		// A few series are gathered at a time, since counts must not run under the shard's lock.
+		for from, all := 0, f.docsOf(i); from < len(all); from += seriesPerLock {
+			docs, ids = docs[:0], ids[:0]
+			err := f.searchPlaces(ctx, i, from, min(from+seriesPerLock, len(all)), &f.searchBuffers, func(n int, _ uint32, rec *seriestable.Record) bool {
+				_, newest := rec.Lifetime.Bounds()
+				isHistory := historyBefore > 0 && rec.Via == 0 && newest < historyBefore
+				if rec.IsActive() && !isHistory && !hasEnded(rec, sel.EndedBefore) && sel.Home.has(rec, p.partition) {
+					docs, ids = append(docs, all[n]), append(ids, rec.ID)
+				}
+				return true
+			})
+			for n := 0; n < len(docs) && err == nil; n++ {
+				counted := true
+				if counts != nil {
+					series = f.view.Labels(series[:0], docs[n])
+					counted, err = counts(series)
+				}
+				if counted && err == nil {
+					visit(ids[n])
+				}
 			}
-			return true
-		})
-		if err != nil {
-			return err
-		}
-	}
-	var series model.Labels
-	for i, doc := range docs {
-		counted := true
-		if counts != nil {
-			series = f.view.Labels(series[:0], doc)
-			if counted, err = counts(series); err != nil {
+			if err != nil {
 				return err
 			}
-		}
-		if counted {
-			visit(ids[i])
 		}
 	}
 	return nil

@@ -88,7 +88,7 @@ func readWhileSeriesMove(t *testing.T, seal bool, remote bucket.Bucket) {
 						}
 					}
 				}
-				_, err = store.Cardinality(t.Context(), "a", sel.Partitions, nil, nil)
+				_, err = store.Cardinality(t.Context(), "a", sel.Partitions, nil, bounded)
 				assert.NoError(t, err)
 			}
 		})
@@ -102,13 +102,13 @@ func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	store := New(Config{})
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	sh.Append("a", Origin{}, []model.Series{point("a", start, 1, "__name__", "up")})
-	set, err := store.Select(t.Context(), everything("a"))
+	set, err := store.Select(t.Context(), everything("a"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	write := sh.Capture()
 
 	sh.Close()
-	_, err = store.Select(t.Context(), everything("nobody"))
+	_, err = store.Select(t.Context(), everything("nobody"), bounded)
 	require.ErrorIs(t, err, ErrNotOpen)
 	_, _, err = write()
 	require.ErrorIs(t, err, ErrNotOpen)
@@ -135,7 +135,7 @@ func TestASearchThatPanicsLeavesItsShardUnlocked(t *testing.T) {
 	store := New(Config{})
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	sh.Append("a", Origin{}, []model.Series{point("a", start, 1, "__name__", "up")})
-	f, err := store.match(t.Context(), everything("a"))
+	f, err := store.match(t.Context(), everything("a"), bounded, 0)
 	require.NoError(t, err)
 	defer store.release(f)
 

@@ -61,7 +61,7 @@ func BenchmarkSealedDeltas(b *testing.B) {
 				}
 			}
 			compactNow(b, sh, start+2*exports*10_000)
-			set, err := sh.store.Select(b.Context(), everything("t"))
+			set, err := sh.store.Select(b.Context(), everything("t"), bounded)
 			require.NoError(b, err)
 			defer set.Close()
 			var samples Samples

@@ -159,7 +159,7 @@ func (o *conflictOracle) delete() {
 }
 
 func (o *conflictOracle) stored() map[cell]float64 {
-	set, err := o.sh.store.Select(o.t.Context(), everything("t"))
+	set, err := o.sh.store.Select(o.t.Context(), everything("t"), bounded)
 	require.NoError(o.t, err)
 	defer set.Close()
 	stored := map[cell]float64{}

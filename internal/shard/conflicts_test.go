@@ -151,7 +151,7 @@ func TestTheTalliesOfAPairAreReadAsNumbers(t *testing.T) {
 		s.Points, s.Histograms = nil, []model.Histogram{{T: start, Data: tally.AppendNumber(nil, 7, tally.Origin{})}}
 		require.Zero(t, appendAndReadBack(t, sh, start, s))
 	}
-	set, err := sh.store.Select(t.Context(), everything("t"))
+	set, err := sh.store.Select(t.Context(), everything("t"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var samples Samples

@@ -169,7 +169,7 @@ func TestTheLabelsOfDeletedSeriesLeaveListingsAtOnceAndThenTheDisk(t *testing.T)
 
 	require.NoError(t, deleteNow(t, sh, 1, everything("a", "__name__", "leak")))
 	requireGone := func() {
-		metrics, err := s.LabelValues(t.Context(), everything("a"), "__name__")
+		metrics, err := s.LabelValues(t.Context(), everything("a"), bounded, "__name__")
 		require.NoError(t, err)
 		require.Equal(t, []string{"fine"}, metrics)
 		require.Equal(t, 9, sh.Active("a"))
@@ -291,7 +291,7 @@ func TestAReplicaEmptiesTheForgottenSeriesThatItsLeaderHasNotNamed(t *testing.T)
 		}})
 		write("back", now)
 		requireGone := func() {
-			users, err := s.LabelValues(t.Context(), everything("a"), "user")
+			users, err := s.LabelValues(t.Context(), everything("a"), bounded, "user")
 			require.NoError(t, err)
 			require.Equal(t, []string{"back", "other"}, users)
 		}
@@ -317,7 +317,7 @@ func TestADeletedSeriesThatHadExpiredIsNotListedOnceTheRetentionIsRaised(t *test
 	sh.Forget(start)
 	require.NoError(t, deleteNow(t, sh, 1, everything("a", "__name__", "logins")))
 	retention *= 15
-	metrics, err := s.LabelValues(t.Context(), everything("a"), "__name__")
+	metrics, err := s.LabelValues(t.Context(), everything("a"), bounded, "__name__")
 	require.NoError(t, err)
 	require.Empty(t, metrics)
 }

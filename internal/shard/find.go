@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -57,10 +58,6 @@ type Selection struct {
 	KeepTallies bool
 	// Downsampled lets Read give downsampled points where they meet this need.
 	Downsampled downsample.Need
-	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
-	Room func(series int) error
-	// Reserve, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
-	Reserve func(bytes int) error
 	// Spread, if set, calls f for each number below count, and may do so on several cores. Select uses it for very many series.
 	Spread func(ctx context.Context, count int, f func(ctx context.Context, i int) error) error
 
@@ -88,17 +85,15 @@ func (sel *Selection) skips(b *sealedBlock) bool {
 	return sel.withoutBlocks
 }
 
-func (sel *Selection) reserve(bytes int) error {
-	if sel.Reserve == nil {
-		return nil
-	}
-	return sel.Reserve(bytes)
-}
+// bounded pays for the shard's own searches. Each holds only the few series that it wants, or some bytes for each match, which
+// is about 1% of what those series take already. They serve writes and the log, which cannot do without them.
+var bounded budget.Payer = budget.Unlimited{}
 
 // A finder finds the series of one Selection, in memory and on disk. Its buffers
 // are reused from query to query.
 type finder struct {
 	sel    Selection
+	memory budget.Payer
 	shards []selectedShard
 	viewed bool
 	view   index.View
@@ -125,9 +120,9 @@ type selectedShard struct {
 }
 
 // newFinder returns a finder that has no shards if the node has never held the tenant. It must be released.
-func (s *Store) newFinder(sel Selection) (*finder, error) {
+func (s *Store) newFinder(sel Selection, memory budget.Payer) (*finder, error) {
 	f := s.finders.Get().(*finder)
-	f.sel, f.keeper = sel, s.keeper
+	f.sel, f.memory, f.keeper = sel, memory, s.keeper
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := cmp.Or(sel.Retention, s.cfg.Retention(sel.Tenant))
@@ -163,17 +158,17 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	return f, nil
 }
 
-// match looks a Selection up in the index. The finder must be released.
-func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
-	f, err := s.newFinder(sel)
+// match looks a Selection up in the index, and pays so many bytes for each match. The finder must be released.
+func (s *Store) match(ctx context.Context, sel Selection, memory budget.Payer, bytesEach int) (*finder, error) {
+	f, err := s.newFinder(sel, memory)
 	if err != nil || !f.viewed {
 		return f, err
 	}
 	if err = f.finishDeletions(ctx); err == nil {
 		err = f.lookUp(ctx)
 	}
-	if err == nil && sel.Room != nil {
-		err = sel.Room(f.matched())
+	if err == nil {
+		err = f.reserve(bytesEach * f.matched())
 	}
 	if err != nil {
 		s.release(f)
@@ -181,6 +176,8 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	}
 	return f, nil
 }
+
+func (f *finder) reserve(bytes int) error { return f.memory.Grow(int64(bytes)) }
 
 func (f *finder) lookUp(ctx context.Context) (err error) {
 	q := index.Query{Matchers: f.sel.Matchers, Labels: f.sel.NeededLabels, OnlyNames: f.sel.needsOnlyNames}
@@ -234,7 +231,7 @@ func (s *Store) release(f *finder) {
 	}
 	clear(f.shards)
 	clear(f.matchers)
-	f.sel = Selection{}
+	f.sel, f.memory = Selection{}, nil
 	f.view, f.kept = index.View{}, nil
 	f.viewed = false
 	if cap(f.incarnations) > mostPooledSeries {

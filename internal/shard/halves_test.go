@@ -16,7 +16,7 @@ import (
 
 // storedPoints counts the points of each stored series, by its value, as a selection's reads meet them.
 func storedPoints(t *testing.T, s *Store, sel Selection) map[float64]int {
-	set, err := s.Select(t.Context(), sel)
+	set, err := s.Select(t.Context(), sel, bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	counts := map[float64]int{}

@@ -29,7 +29,7 @@ func floatText(v float64) string { return strconv.FormatUint(math.Float64bits(v)
 func idOf(tenant string, l model.Labels) model.SeriesID { return model.NewHasher(1, tenant).ID(l) }
 
 func query(t testing.TB, s *Store, sel Selection) (answer, error) {
-	set, err := s.Select(t.Context(), sel)
+	set, err := s.Select(t.Context(), sel, bounded)
 	if err != nil {
 		return nil, err
 	}

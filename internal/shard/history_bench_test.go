@@ -118,7 +118,7 @@ func (n *node) benchmarkScan(b *testing.B, sel Selection, cold bool) {
 				}
 			})
 		}
-		set, err := n.store.Select(b.Context(), sel)
+		set, err := n.store.Select(b.Context(), sel, bounded)
 		require.NoError(b, err)
 		series = set.Len()
 		points.Store(0)

@@ -76,7 +76,7 @@ func BenchmarkChurn(b *testing.B) {
 	sel.MayRecur = true
 	b.Run("variable", func(b *testing.B) {
 		for b.Loop() {
-			teams, err := s.LabelValues(b.Context(), sel, "team")
+			teams, err := s.LabelValues(b.Context(), sel, bounded, "team")
 			require.NoError(b, err)
 			require.Len(b, teams, 40)
 		}
@@ -84,7 +84,7 @@ func BenchmarkChurn(b *testing.B) {
 	sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "pod", "team-7-.*"))
 	b.Run("pattern", func(b *testing.B) {
 		for b.Loop() {
-			set, err := s.Select(b.Context(), sel)
+			set, err := s.Select(b.Context(), sel, bounded)
 			require.NoError(b, err)
 			require.Greater(b, set.Len(), 1000)
 			set.Close()

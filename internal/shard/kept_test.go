@@ -22,7 +22,7 @@ import (
 // scanned describes each series of a selection, with the labels that it needs, and counts those that were kept.
 func scanned(t *testing.T, s *Store, sel Selection) (series []string, kept int) {
 	sel.MayRecur = true
-	set, err := s.Select(t.Context(), sel)
+	set, err := s.Select(t.Context(), sel, bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var samples Samples
@@ -43,9 +43,9 @@ func scanned(t *testing.T, s *Store, sel Selection) (series []string, kept int) 
 // listed returns the names of a selection's labels, and the values of one.
 func listed(t *testing.T, s *Store, sel Selection) []string {
 	sel.MayRecur, sel.NeededLabels = true, nil
-	names, err := s.LabelNames(t.Context(), sel)
+	names, err := s.LabelNames(t.Context(), sel, bounded)
 	require.NoError(t, err)
-	pods, err := s.LabelValues(t.Context(), sel, "pod")
+	pods, err := s.LabelValues(t.Context(), sel, bounded, "pod")
 	require.NoError(t, err)
 	return append(names, pods...)
 }
@@ -193,10 +193,10 @@ func TestAReadFromAFirstInstantHasEveryPointThatAnInstantCanSee(t *testing.T) {
 			require.NoError(t, err)
 		}
 		sel := everything("red")
-		whole, err := s.Select(t.Context(), sel)
+		whole, err := s.Select(t.Context(), sel, bounded)
 		require.NoError(t, err)
 		sel.FirstInstant = now - rng.Int64N(100_000)
-		part, err := s.Select(t.Context(), sel)
+		part, err := s.Select(t.Context(), sel, bounded)
 		require.NoError(t, err)
 		for i := range whole.Len() {
 			var want, got Samples

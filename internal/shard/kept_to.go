@@ -13,7 +13,7 @@ import (
 func (sh *Shard) EachKeptTo(ctx context.Context, of WrittenSeries, visit func(model.Labels) bool) error {
 	f, err := sh.store.match(ctx, Selection{
 		Tenant: of.Tenant, Partitions: []model.Partition{sh.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
-	})
+	}, bounded, 0)
 	if err != nil {
 		return err
 	}

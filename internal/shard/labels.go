@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
@@ -16,16 +17,19 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
+// bytesPerListed is what a listing holds for each series that matches.
+const bytesPerListed = 16
+
 // LabelNames lists, sorted, the label names of the selected series.
-func (s *Store) LabelNames(ctx context.Context, sel Selection) ([]string, error) {
+func (s *Store) LabelNames(ctx context.Context, sel Selection, memory budget.Payer) ([]string, error) {
 	sel.needsOnlyNames = true
-	return s.list(ctx, sel, &lister{names: true})
+	return s.list(ctx, sel, memory, &lister{names: true})
 }
 
 // LabelValues lists, sorted, the values that the selected series have for a label.
-func (s *Store) LabelValues(ctx context.Context, sel Selection, name string) ([]string, error) {
+func (s *Store) LabelValues(ctx context.Context, sel Selection, memory budget.Payer, name string) ([]string, error) {
 	sel.NeededLabels = []string{name}
-	return s.list(ctx, sel, &lister{name: name})
+	return s.list(ctx, sel, memory, &lister{name: name})
 }
 
 // A lister gathers label names, or the values of one label. With matchers it has to find the series, and read their
@@ -35,17 +39,17 @@ type lister struct {
 	names bool
 	name  string
 	seen  map[string]struct{}
-	// unheld is the bytes in seen that the Selection has not been told of.
+	// unheld is the bytes in seen that have not been paid for.
 	unheld int
 }
 
-func (s *Store) list(ctx context.Context, sel Selection, l *lister) ([]string, error) {
+func (s *Store) list(ctx context.Context, sel Selection, memory budget.Payer, l *lister) ([]string, error) {
 	l.seen = map[string]struct{}{}
 	gather := l.gatherFromIndexes
 	if ofReplica, _ := splitByLabel(sel.Matchers, sel.ReplicaLabel); len(ofReplica) > 0 {
 		gather = l.gatherFromSeries
 	}
-	if err := gather(ctx, s, sel); err != nil {
+	if err := gather(ctx, s, sel, memory); err != nil {
 		return nil, err
 	}
 	delete(l.seen, model.HalfLabel)
@@ -54,9 +58,9 @@ func (s *Store) list(ctx context.Context, sel Selection, l *lister) ([]string, e
 }
 
 // gatherFromSeries takes the labels as a read shows them. The indexes do not know the replica label by its name.
-func (l *lister) gatherFromSeries(ctx context.Context, s *Store, sel Selection) error {
+func (l *lister) gatherFromSeries(ctx context.Context, s *Store, sel Selection, memory budget.Payer) error {
 	sel.needsOnlyNames, sel.NeededLabels = false, nil
-	set, err := s.Select(ctx, sel)
+	set, err := s.Select(ctx, sel, memory)
 	if err != nil {
 		return err
 	}
@@ -70,15 +74,15 @@ func (l *lister) gatherFromSeries(ctx context.Context, s *Store, sel Selection) 
 	return err
 }
 
-func (l *lister) gatherFromIndexes(ctx context.Context, s *Store, sel Selection) (err error) {
+func (l *lister) gatherFromIndexes(ctx context.Context, s *Store, sel Selection, memory budget.Payer) (err error) {
 	count := l.countMatching
 	if len(sel.Matchers) > 0 {
 		if !l.names {
 			sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: l.name})
 		}
-		l.finder, err = s.match(ctx, sel)
+		l.finder, err = s.match(ctx, sel, memory, bytesPerListed)
 	} else {
-		l.finder, err = s.newFinder(sel)
+		l.finder, err = s.newFinder(sel, memory)
 		count = l.countOccurring
 	}
 	if err != nil {
@@ -125,7 +129,7 @@ func (l *lister) add(item []byte) error {
 	}
 	bytes := l.unheld
 	l.unheld = 0
-	return l.sel.reserve(bytes)
+	return l.reserve(bytes)
 }
 
 // itemOf returns what a label adds to the list, if anything.
@@ -218,11 +222,9 @@ func (l *lister) countMatching(ctx context.Context) (*index.LabelCounter, error)
 
 // countOccurring counts the labels of enough of the series in memory to find all that are wanted.
 func (l *lister) countOccurring(ctx context.Context) (*index.LabelCounter, error) {
-	if l.sel.Room != nil {
-		// It keeps a few bytes for each series, which is a fraction of what a match does.
-		if err := l.sel.Room(l.view.Len() / 2); err != nil {
-			return nil, err
-		}
+	// It keeps a few bytes for each series, which is a fraction of what a match does.
+	if err := l.reserve(l.view.Len() / 2 * bytesPerListed); err != nil {
+		return nil, err
 	}
 	listing := l.view.NewListing(l.sel.Partitions, l.mayBeAlive, l.keepAlive)
 	if l.names {

@@ -48,9 +48,9 @@ func BenchmarkLabelsOfDeadSeries(b *testing.B) {
 					var err error
 					for b.Loop() {
 						if name == "" {
-							found, err = s.LabelNames(b.Context(), sel)
+							found, err = s.LabelNames(b.Context(), sel, bounded)
 						} else {
-							found, err = s.LabelValues(b.Context(), sel, name)
+							found, err = s.LabelValues(b.Context(), sel, bounded, name)
 						}
 						require.NoError(b, err)
 					}

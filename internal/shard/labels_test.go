@@ -59,11 +59,11 @@ func TestLabelsAreListedOnlyForTheTimesAndPartitionsThatHadThem(t *testing.T) {
 					}
 				}
 			}
-			got, err := s.LabelNames(t.Context(), sel)
+			got, err := s.LabelNames(t.Context(), sel, bounded)
 			require.NoError(t, err)
 			require.Equal(t, slices.Sorted(maps.Keys(want)), got, "%+v", sel)
 			for _, name := range []string{"__name__", "id", "pod", "release", "rare", "absent", ""} {
-				got, err := s.LabelValues(t.Context(), sel, name)
+				got, err := s.LabelValues(t.Context(), sel, bounded, name)
 				require.NoError(t, err)
 				require.Equal(t, slices.Sorted(maps.Keys(want[name])), got, "%s in %+v", name, sel)
 			}

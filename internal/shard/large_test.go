@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -30,7 +31,7 @@ func TestALargeSeriesIsReadOnlyWithPermission(t *testing.T) {
 		sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 		sh.Append("a", Origin{}, []model.Series{series})
 		for _, place := range []string{"in memory", "on disk"} {
-			set, err := store.Select(t.Context(), everything("a"))
+			set, err := store.Select(t.Context(), everything("a"), bounded)
 			require.NoError(t, err)
 			samples := Samples{Room: func(int) error { return errNoRoom }}
 			require.ErrorIs(t, set.Read(t.Context(), 0, &samples), errNoRoom, place)
@@ -57,13 +58,13 @@ func TestCountingLabelsAccountsForTheirNames(t *testing.T) {
 		sh.Append("a", Origin{}, []model.Series{point("a", start, 1, fmt.Sprint(strings.Repeat("n", nameBytes), i), "v")})
 	}
 	held := 0
-	_, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, func(bytes int) error {
-		held += bytes
+	_, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, budget.PayerFunc(func(bytes int64) error {
+		held += int(bytes)
 		if held > names*nameBytes {
 			return errNoRoom
 		}
 		return nil
-	})
+	}))
 	require.ErrorIs(t, err, errNoRoom)
 }
 
@@ -81,7 +82,7 @@ func appendDense(sh *Shard, count int, at func(i int) model.Point) {
 }
 
 func readDense(t *testing.T, store *Store) (samples Samples) {
-	set, err := store.Select(t.Context(), everything("a"))
+	set, err := store.Select(t.Context(), everything("a"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	require.NoError(t, set.Read(t.Context(), 0, &samples))
@@ -108,7 +109,7 @@ func TestAReadThatMustSortASeriesCanBeStopped(t *testing.T) {
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	order := rand.Perm(points)
 	appendDense(sh, points, func(i int) model.Point { return model.Point{T: start + int64(order[i]), V: 1} })
-	set, err := store.Select(t.Context(), everything("a"))
+	set, err := store.Select(t.Context(), everything("a"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var samples Samples

@@ -49,7 +49,7 @@ func TestAReadThatNeedsMoreThanTheCacheHoldsEnds(t *testing.T) {
 	disk.SetFree(0)
 
 	rationed.left.Store(10 * count)
-	set, err := store.Select(ctx, everything("a"))
+	set, err := store.Select(ctx, everything("a"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var got Samples

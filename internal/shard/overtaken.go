@@ -45,7 +45,7 @@ func (sh *Shard) WouldDelete(ctx context.Context, d *Deletion, batch []model.Ser
 func (sh *Shard) matchesAny(ctx context.Context, tenant string, selector []*labels.Matcher, ids map[model.SeriesID]bool) (matched bool, _ error) {
 	f, err := sh.store.match(ctx, Selection{
 		Tenant: tenant, Partitions: []model.Partition{sh.partition}, Matchers: selector, MinT: math.MinInt64, MaxT: math.MaxInt64,
-	})
+	}, bounded, 0)
 	if err != nil {
 		return false, err
 	}

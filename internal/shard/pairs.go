@@ -62,7 +62,7 @@ func (f *finder) hasAllWithin(history int64) bool {
 // pairFilter returns a test that is true of the series that have been found and their partners, and of hardly any other.
 // It outlasts the finder.
 func (f *finder) pairFilter() (func(model.SeriesID) bool, error) {
-	if err := f.sel.reserve(8 * len(f.series)); err != nil {
+	if err := f.reserve(8 * len(f.series)); err != nil {
 		return nil, err
 	}
 	hashes := make([]uint64, len(f.series))
@@ -172,7 +172,7 @@ func (s *Store) selectWider(ctx context.Context, found *finder) (*Set, error) {
 	wide.wantsEvicted = hasLived
 	wide.MinT = pair.Before(sel.MinT, pair.LongHistory)
 	wide.MaxSeries = 0
-	f, err := s.findSeries(ctx, wide)
+	f, err := s.findSeries(ctx, wide, found.memory)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 			lived++
 		}
 	}
-	if err := f.sel.reserve(bytesPerHalf*lived + bytesPerOther*(len(f.series)-lived)); err != nil {
+	if err := f.reserve(bytesPerHalf*lived + bytesPerOther*(len(f.series)-lived)); err != nil {
 		return err
 	}
 	numbers, count, err := f.numberPairs(ctx, lived)

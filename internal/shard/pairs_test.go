@@ -39,7 +39,7 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 	count := func(metric string) int {
 		sel := everything("t", "__name__", metric)
 		sel.Downsampled = downsample.Values
-		set, err := s.Select(t.Context(), sel)
+		set, err := s.Select(t.Context(), sel, bounded)
 		require.NoError(t, err)
 		defer set.Close()
 		var samples Samples
@@ -53,7 +53,7 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 	require.Less(t, count("plain"), day/minute/2, "the points have not been downsampled, so this test shows nothing")
 	require.Equal(t, day/minute, count("deltas"))
 	require.Equal(t, day/minute, count("paired"))
-	names, err := s.LabelNames(t.Context(), everything("t"))
+	names, err := s.LabelNames(t.Context(), everything("t"), bounded)
 	require.NoError(t, err)
 	require.Equal(t, []string{"__name__", model.TemporalityLabel}, names)
 
@@ -84,7 +84,7 @@ func TestTheOtherHalfIsReadOnlyWhereThePreferredIsNotSteady(t *testing.T) {
 		steps := pair.Steps{End: begin + 1200*second, Range: pair.History, Step: 60 * second, Count: int(until-1200)/60 + 1}
 		sel := everything("t", "__name__", metric)
 		sel.MinT, sel.MaxT, sel.ReplicaLabel, sel.Latest = steps.StartOf(0), begin+until*second, "replica", latest
-		set, err := s.Select(t.Context(), sel)
+		set, err := s.Select(t.Context(), sel, bounded)
 		require.NoError(t, err)
 		defer set.Close()
 		var samples Samples
@@ -123,7 +123,7 @@ func TestAnHourlyPairCountsOnceThoughItIsForgottenBetweenScrapes(t *testing.T) {
 	for at := int64(begin + hour); at < begin+scrapes*hour; at += hour {
 		sel := everything("t", "__name__", "n")
 		sel.MinT, sel.MaxT = at, at+5*minute
-		set, err := s.Select(t.Context(), sel)
+		set, err := s.Select(t.Context(), sel, bounded)
 		require.NoError(t, err)
 		var samples Samples
 		require.NoError(t, set.Read(t.Context(), 0, &samples))

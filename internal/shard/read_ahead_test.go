@@ -62,7 +62,7 @@ func TestReadingAheadGivesThePointsThatTheSetHad(t *testing.T) {
 }
 
 func requireReadAhead(t *testing.T, store *Store, sel Selection, want [][]int64, disturb func()) {
-	set, err := store.Select(t.Context(), sel)
+	set, err := store.Select(t.Context(), sel, bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var samples Samples
@@ -104,7 +104,7 @@ func TestASelectionThatIsSpreadOverCoresFindsTheSameSeries(t *testing.T) {
 		}
 	}
 	find := func(sel Selection) (found []string, _ error) {
-		set, err := store.Select(t.Context(), sel)
+		set, err := store.Select(t.Context(), sel, bounded)
 		if err != nil {
 			return nil, err
 		}

@@ -39,7 +39,7 @@ func (o *bucketOracle) rearrange() {
 }
 
 func (o *bucketOracle) described() map[int64]string {
-	set, err := o.sh.store.Select(o.t.Context(), everything("t", "__name__", "m"))
+	set, err := o.sh.store.Select(o.t.Context(), everything("t", "__name__", "m"), bounded)
 	require.NoError(o.t, err)
 	defer set.Close()
 	var samples Samples

@@ -29,7 +29,7 @@ func (set *Set) learnFailures(ctx context.Context, i int, history int64, buffer 
 
 // inform has the buffer's pair learn from the selected series, and reports whether there was one to read.
 func (s *Store) inform(ctx context.Context, sel Selection, buffer *Samples) (informed bool) {
-	informants, err := s.Select(ctx, sel)
+	informants, err := s.Select(ctx, sel, bounded)
 	if err != nil {
 		return false
 	}

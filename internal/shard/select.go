@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
@@ -26,12 +27,16 @@ type Set struct {
 	replicaLabel string
 }
 
+// BytesPerSelected is what a Set pays for each series, beside the labels of those that have left memory.
+const BytesPerSelected = 64
+
 // selected is the contents of a Set.
 type selected struct {
 	incarnations []incarnation
 	series       []int32 // the latest incarnation of each
 	labels       []byte  // of the evicted incarnations
 	hasHalves    bool    // among the incarnations
+	paidFor      int     // incarnations
 	// While a part is searched: the latest incarnation of each series that has been forgotten at some time.
 	latestByID map[model.SeriesID]int32
 }
@@ -51,13 +56,13 @@ type incarnation struct {
 }
 
 // Select finds series. It fails, and never answers short, if a partition is not open
-// or is closed or found damaged on the way.
-func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
+// or is closed or found damaged on the way. It pays for all that the Set holds before it takes it.
+func (s *Store) Select(ctx context.Context, sel Selection, memory budget.Payer) (*Set, error) {
 	showsHalves := NamesHalves(sel.Matchers, sel.ReplicaLabel)
 	if showsHalves {
 		sel.NeededLabels = nil // The replica label may be among them.
 	}
-	f, err := s.findSeries(ctx, sel)
+	f, err := s.findSeries(ctx, sel, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -74,9 +79,9 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 }
 
 // SelectStored is Select for copying series a part at a time. It has only those that are wanted, and each half of a pair by itself.
-func (s *Store) SelectStored(ctx context.Context, sel Selection, wants func(model.SeriesID) bool) (*Set, error) {
+func (s *Store) SelectStored(ctx context.Context, sel Selection, memory budget.Payer, wants func(model.SeriesID) bool) (*Set, error) {
 	sel.wantsEvicted, sel.wantsInMemory = wants, wants
-	f, err := s.findSeries(ctx, sel)
+	f, err := s.findSeries(ctx, sel, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -84,10 +89,10 @@ func (s *Store) SelectStored(ctx context.Context, sel Selection, wants func(mode
 }
 
 // findSeries returns a finder with the stored series of a selection. It must be released.
-func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) {
+func (s *Store) findSeries(ctx context.Context, sel Selection, memory budget.Payer) (*finder, error) {
 	var ofReplica []*labels.Matcher
 	ofReplica, sel.Matchers = splitByLabel(sel.Matchers, sel.ReplicaLabel)
-	f, err := s.match(ctx, sel)
+	f, err := s.match(ctx, sel, memory, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +100,11 @@ func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) 
 	if sel.MaxSeries > 0 {
 		expected = min(expected, sel.MaxSeries)
 	}
+	if err := f.reserve(BytesPerSelected * expected); err != nil {
+		s.release(f)
+		return nil, err
+	}
+	f.paidFor = expected
 	s.makeRoom(f, expected)
 	for i, p := range f.shards {
 		if len(f.docsOf(i)) == 0 && p.evictedMaxT.Load() < p.minT {
@@ -146,6 +156,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if !withinLimit() {
 		return ErrTooManySeries
 	}
+	if err := f.payForIncarnations(); err != nil {
+		return err
+	}
 	if !inOrder || len(f.latestByID) > 0 {
 		f.sortByKey(f.series[start:])
 	}
@@ -162,7 +175,7 @@ func (f *finder) addFromDisk(s diskindex.Series, part int) error {
 		l.at = f.incarnations[other].at
 		l.size = f.incarnations[other].size
 	} else {
-		if err := f.sel.reserve(len(s.Labels)); err != nil {
+		if err := f.reserve(len(s.Labels)); err != nil {
 			return err
 		}
 		l.at = len(f.labels)
@@ -173,7 +186,13 @@ func (f *finder) addFromDisk(s diskindex.Series, part int) error {
 	if last := len(f.incarnations) - 1; !f.link(int32(last)) {
 		f.incarnations = f.incarnations[:last]
 	}
-	return nil
+	return f.payForIncarnations()
+}
+
+func (f *finder) payForIncarnations() error {
+	unpaid := max(0, len(f.incarnations)-f.paidFor)
+	f.paidFor += unpaid
+	return f.reserve(BytesPerSelected * unpaid)
 }
 
 // sortByKey puts series in the order of the disk. Those of one metric are nearly always found in that order, so

@@ -170,7 +170,7 @@ func TestADenseSeriesIsSealedAndMergedInSlices(t *testing.T) {
 	compactNow(t, sh, start+2*day)
 	require.Equal(t, 1, store.Stats().Blocks)
 
-	set, err := store.Select(t.Context(), everything("a"))
+	set, err := store.Select(t.Context(), everything("a"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	var got Samples
@@ -254,7 +254,7 @@ func TestMaxSeriesCountsASeriesOnceHoweverOftenItReturned(t *testing.T) {
 	sel.MaxSeries = 10
 	require.Equal(t, 45, countPoints(t, store, sel))
 	for _, sel.MaxSeries = range []int{1, 9} {
-		_, err := store.Select(t.Context(), sel)
+		_, err := store.Select(t.Context(), sel, bounded)
 		require.ErrorIs(t, err, ErrTooManySeries)
 	}
 }
@@ -288,7 +288,7 @@ func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
 	write(sh, "a", "large", 0, 3000, start)
 	sh.Forget(start)
 	write(sh, "a", "growing", 2990, 3100, start+hour)
-	c, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, nil)
+	c, err := store.Cardinality(t.Context(), "a", []model.Partition{0}, nil, bounded)
 	require.NoError(t, err)
 	require.Equal(t, []int{3110, 3102}, []int{c.Series, c.Pairs})
 	require.Equal(t, []Count{{"large", 3000}, {"growing", 110}}, c.SeriesByMetric)
@@ -322,7 +322,7 @@ func FuzzOpen(f *testing.F) {
 		}
 		defer sh.Close()
 		sh.Usage()
-		_, _ = store.LabelNames(t.Context(), everything("a"))
+		_, _ = store.LabelNames(t.Context(), everything("a"), bounded)
 		write(sh, "b", "new", 2, 5, start+2*day)
 		sh.Forget(start + 2*day)
 		_, _, _ = sh.Capture()()

@@ -28,7 +28,7 @@ func TestADeltaRemembersThroughARestartThatTwoSourcesHaveAddedToIt(t *testing.T)
 	state, _ := snapshotNow(t, sh)
 	restarted := New(Config{})
 	openShard(t, restarted, 0, dir, state)
-	set, err := restarted.Select(t.Context(), everything("acme"))
+	set, err := restarted.Select(t.Context(), everything("acme"), bounded)
 	require.NoError(t, err)
 	defer set.Close()
 	got := map[string]bool{}

@@ -171,7 +171,7 @@ func (sh *Shard) findSerials(ctx context.Context, d *Deletion, inFilesToo bool) 
 		f, err := sh.store.match(ctx, Selection{
 			Tenant: d.Tenant, Partitions: []model.Partition{sh.partition}, Matchers: selector, MinT: d.MinT, MaxT: d.MaxT,
 			withoutBlocks: true, forDeletion: true,
-		})
+		}, bounded, 0)
 		if err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func (w *windowWorld) delete(host int, minT, maxT int64) {
 func (w *windowWorld) compare(firstEnd int64, steps int, movesOn bool, sel Selection, meanwhile ...func()) {
 	spread := int64(steps-1) * 30_000
 	sel.MinT, sel.MaxT = firstEnd-w.what.Range+1, firstEnd+spread
-	set, err := w.store.Select(w.Context(), sel)
+	set, err := w.store.Select(w.Context(), sel, bounded)
 	require.NoError(w, err)
 	defer set.Close()
 	meanwhile = append(meanwhile, func() {}, func() {})

@@ -357,7 +357,7 @@ func (set *Set) selectionOfWitnesses() Selection {
 }
 
 func (s *Store) readWitnesses(ctx context.Context, sel Selection) (found []pair.Witness, _ error) {
-	set, err := s.Select(ctx, sel)
+	set, err := s.Select(ctx, sel, bounded)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -26,7 +27,7 @@ func TestOnlyTheUsageSeriesAmongThoseWithoutASourceDropPoints(t *testing.T) {
 		set, err := n.cfg.Store.Select(t.Context(), shard.Selection{
 			Tenant: "t", Partitions: []model.Partition{0}, MaxT: math.MaxInt64,
 			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)},
-		})
+		}, budget.Unlimited{})
 		require.NoError(t, err)
 		assert.Equal(t, want != nil, mayDrop(set, 0), metric)
 		got, err := CheckSeries(t.Context(), watermark.AskForDropped(watermark.Span{From: 650_000, To: 725_000}), set, 0, new(shard.Samples))

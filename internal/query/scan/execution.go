@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -116,7 +115,6 @@ func (x *execution) selection(t *Task) shard.Selection {
 	}
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
-		Reserve:      func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:       (t.Kind == Series && (t.Tags == nil || !t.Tags.Hosts.HasChanges())) || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
 		FirstInstant: t.firstInstant(),
 		ReplicaLabel: x.ReplicaLabel,
@@ -260,13 +258,7 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 		selection.NeededLabels = t.KeysOn
 	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
-	const bytesPerSelected = 64
-	var paid int
-	selection.Room = func(matched int) error {
-		paid = min(matched, cmp.Or(selection.MaxSeries, matched))
-		return x.lease.Grow(bytesPerSelected * int64(paid))
-	}
-	set, err := x.cfg.Store.Select(ctx, selection)
+	set, err := x.cfg.Store.Select(ctx, selection, x.lease)
 	if errors.Is(err, shard.ErrTooManySeries) {
 		return nil, TooManySeries(x.MaxSeries)
 	}
@@ -276,7 +268,6 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 	x.series += int64(set.Len())
 	x.pairs = x.pairs || set.HasPairs()
 	x.moved += countMoved(x.layout, set, t.MaxT)
-	err = x.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
 	if ExceedsSeries(x.layout, x.series, x.moved, x.MaxSeries) {
 		err = TooManySeries(x.MaxSeries)
 	}

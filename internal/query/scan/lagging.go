@@ -129,12 +129,14 @@ func (x *execution) checkAll(ctx context.Context, c *check) error {
 
 // checkAgain looks at the series again if they are no longer the same in number.
 func (x *execution) checkAgain(ctx context.Context, c *check) error {
-	set, err := x.cfg.Store.Select(ctx, x.selection(&c.task))
+	memory := x.lease.Loan()
+	set, err := x.cfg.Store.Select(ctx, x.selection(&c.task), memory)
 	if err != nil {
 		return err
 	}
 	selected := int64(set.Len())
 	set.Close()
+	memory.Repay()
 	if selected == c.series {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -63,7 +64,7 @@ func TestADeltaIsCompleteOnlyWhileNoneOfItsSendersIsInTrouble(t *testing.T) {
 		set, err := n.cfg.Store.Select(t.Context(), shard.Selection{
 			Tenant: "t", Partitions: []model.Partition{0}, MaxT: math.MaxInt64,
 			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "orders")},
-		})
+		}, budget.Unlimited{})
 		require.NoError(t, err)
 		c.trouble.Span = watermark.Span{From: held + 1, To: limit}
 		o := watermark.Outlook{Tenant: held, Unseen: unseen, Limit: limit, Lateness: 15_000, Horizon: limit - unseen, Troubles: []watermark.Trouble{c.trouble}}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -40,7 +41,7 @@ func TestASealedPairAnswersAsItsWholeHalfDoes(t *testing.T) {
 		sel := shard.Selection{Tenant: "a", Partitions: []model.Partition{0}, Downsampled: exactNeed(grid, w)}
 		sel.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "n", name)}
 		sel.MinT, sel.MaxT = w.Span(grid)
-		set, err := store.Select(t.Context(), sel)
+		set, err := store.Select(t.Context(), sel, budget.Unlimited{})
 		require.NoError(t, err)
 		defer set.Close()
 		s, err := (&cursor{set: set}).series(t.Context(), nil, &Task{MinT: sel.MinT})

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
@@ -141,7 +142,7 @@ func evaluateAll(t *testing.T, store *shard.Store, g kernel.Grid, w kernel.Windo
 		sel.MinT -= downsample.Resolution
 		sel.MaxT += downsample.Resolution
 	}
-	set, err := store.Select(t.Context(), sel)
+	set, err := store.Select(t.Context(), sel, budget.Unlimited{})
 	require.NoError(t, err)
 	defer set.Close()
 	var samples shard.Samples

@@ -144,13 +144,11 @@ func (c *cursor) hasPoints(ctx context.Context, t *Task) (bool, error) {
 
 // listStored returns the names or the values that the index has for a task.
 func (x *execution) listStored(ctx context.Context, t *Task) ([]string, error) {
-	const bytesPerMatched = 16
 	selection := x.selection(t)
-	selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
 	if t.Kind == LabelNames {
-		return x.cfg.Store.LabelNames(ctx, selection)
+		return x.cfg.Store.LabelNames(ctx, selection, x.lease)
 	}
-	return x.cfg.Store.LabelValues(ctx, selection, t.Label)
+	return x.cfg.Store.LabelValues(ctx, selection, x.lease, t.Label)
 }
 
 // fromIndex runs a task that reads no points.
@@ -187,7 +185,7 @@ func (x *execution) cardinality(ctx context.Context, t *Task) (pieces, error) {
 	if len(x.layout.Spans) > 1 {
 		home = &shard.Home{Route: x.layout.Route, At: max(t.MinT, x.layout.Homes(x.cfg.Clock.Now())[0])}
 	}
-	cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, home, func(bytes int) error { return x.Grow(int64(bytes)) })
+	cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, home, x)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
@@ -62,7 +63,7 @@ func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *waterm
 	for _, r := range sources {
 		set, err := r.store.Select(r.ctx, shard.Selection{
 			Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: min(minT, o.Tenant-watermark.History), MaxT: math.MaxInt64,
-		})
+		}, budget.Unlimited{})
 		t.w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
 			var d query.LaggingSeries

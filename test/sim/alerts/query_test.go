@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -105,7 +106,7 @@ func (t *team) read(sources []*replica, matchers []*labels.Matcher, from, to int
 	w, found := t.w, map[string][]promql.FPoint{}
 	var samples shard.Samples
 	for _, r := range sources {
-		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: from, MaxT: to})
+		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: from, MaxT: to}, budget.Unlimited{})
 		w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
 			err := set.Read(context.Background(), i, &samples)
