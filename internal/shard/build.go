@@ -275,7 +275,7 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT,
 	r := &p.reader
 	r.deleted = s.deleted
 	for {
-		files, _, err := r.copyHeads(p.Shard, s.slot, s.Key, head.Need{MinT: minT}, p.period)
+		files, _, err := r.copyHeads(p.Shard, s.slot, s.Key, head.Need{}, &meteredSpan{minT, maxT, into.Meter}, p.period)
 		if err == nil {
 			err = r.decodeHeadsWithin(minT, maxT, into.Meter)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
@@ -57,9 +56,6 @@ func TestManyPointsForOneWideTallyCostOneSumAndCanBeStopped(t *testing.T) {
 
 // ReadBack is handed no budget, so it may take only what needs no permission.
 func TestReadingBackOnePointOfADenseHeadTakesNoMemoryUnasked(t *testing.T) {
-	if knownbug.Open(t, "A45", "memory in no budget") {
-		return
-	}
 	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
 	dense := delta("n", 0, 1)
 	for at := int64(1); at < 1<<20; at++ {

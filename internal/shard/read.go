@@ -249,7 +249,11 @@ func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation
 	need := f.sel.needOf(minT, r.maxT, len(r.deleted) > 0)
 	files, served, isCopied := r.ahead.find(p.Shard, l.key, need, &r.heads)
 	if !isCopied {
-		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, need, allPeriods)
+		var within *meteredSpan
+		if f.sel.narrow {
+			within = &meteredSpan{minT, r.maxT, &r.meter}
+		}
+		files, served, err = r.copyHeads(p.Shard, l.slot, l.key, need, within, allPeriods)
 	}
 	if err == nil && f.sel.narrow {
 		err = r.decodeHeadsWithin(minT, r.maxT, &r.meter)
@@ -321,9 +325,17 @@ func (sh *Shard) changing(step func()) {
 
 const allPeriods = math.MaxUint64
 
-// copyHeads fills r.heads from the periods that are not sealed, up to the given one. It
-// returns the chunk files and the blocks that had all other points at that moment.
-func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, need head.Need, lastPeriod uint64) ([]file, *history, error) {
+// A meteredSpan is what head.Head.StreamWithin takes.
+type meteredSpan struct {
+	minT, maxT int64
+	meter      *chunk.Meter
+}
+
+// copyHeads fills r.heads from the periods that are not sealed, up to the given one, with what is needed or else lies within
+// a span. It returns the chunk files and the blocks that had all other points at that moment.
+func (r *reader) copyHeads(
+	sh *Shard, slot uint32, key seriestable.Key, need head.Need, within *meteredSpan, lastPeriod uint64,
+) (_ []file, _ *history, err error) {
 	c := &r.buffers
 	c.streams, c.ends = c.streams[:0], c.ends[:0]
 	var closed bool
@@ -337,17 +349,22 @@ func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, need hea
 			return
 		}
 		for _, g := range sh.heads {
-			if g.period > served.Sealed && g.period <= lastPeriod {
+			switch {
+			case g.period <= served.Sealed || g.period > lastPeriod:
+				continue
+			case within == nil:
 				c.streams = g.StreamFor(c.streams, slot, need)
-				c.ends = append(c.ends, streamEnd{len(c.streams), g.period})
+			case err == nil:
+				c.streams, err = g.StreamWithin(c.streams, slot, within.minT, within.maxT, within.meter)
 			}
+			c.ends = append(c.ends, streamEnd{len(c.streams), g.period})
 		}
 	})
 	if closed {
 		return nil, nil, notOpen(sh.partition)
 	}
 	r.heads = *c
-	return ofPeriods(files, served.Sealed+1, lastPeriod), served, nil
+	return ofPeriods(files, served.Sealed+1, lastPeriod), served, err
 }
 
 // begin turns the reader to an incarnation.

@@ -177,3 +177,41 @@ func FuzzStream(f *testing.F) {
 		requireSamePoints(t, &want, h.Stream(nil, 0))
 	})
 }
+
+func TestAStreamWithinASpanHasItsPointsAndFewOthers(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 5))
+		h, s := New(&slab.Pool{}), sender{rng: rng, mishaps: 50 << (seed % 8)}
+		var all []model.Point
+		for range 200 {
+			for _, at := range s.times() {
+				all = append(all, model.Point{T: at, V: s.value(1, int(seed))})
+				h.Append(1, all[len(all)-1:], nil)
+			}
+		}
+		for range 30 {
+			minT := all[rng.IntN(len(all))].T
+			maxT := max(minT, minT+15_000*rng.Int64N(3)*rng.Int64N(500))
+			var want, got chunk.Points
+			for _, p := range all {
+				if minT <= p.T && p.T <= maxT {
+					want.AddFloat(p.T, p.V)
+				}
+			}
+			stream, err := h.StreamWithin(nil, 1, minT, maxT, nil)
+			require.NoError(t, err)
+			require.LessOrEqual(t, Count(stream), want.Len()*segmentPoints)
+			for d := NewDecoder(stream); d.More(); {
+				d.Next(&got)
+			}
+			got.EraseOutside(0, minT, maxT)
+			want.Normalize()
+			got.Normalize()
+			require.Equal(t, want.T, got.T)
+			for i, v := range want.V {
+				require.Equal(t, math.Float64bits(v), math.Float64bits(got.V[i]))
+			}
+		}
+		h.Free()
+	}
+}

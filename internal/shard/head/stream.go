@@ -67,6 +67,50 @@ func (h *Head) stream(dst []byte, slot uint32, need Need, mostPieces int) (_ []b
 		}
 		at = binary.LittleEndian.Uint32(piece)
 	}
+	return h.appendSegments(dst, s, pieces, wantsLast), true
+}
+
+// StreamWithin is StreamFor a span. Of a series that has many points it copies only the segments that have one in the span,
+// and first has the meter allow them. So a shorter span takes less memory, however dense the series is.
+func (h *Head) StreamWithin(dst []byte, slot uint32, minT, maxT int64, meter *chunk.Meter) ([]byte, error) {
+	if !h.hasEndedSegment(slot) {
+		return h.StreamFor(dst, slot, Need{MinT: minT}), nil
+	}
+	// The Head's own buffers are its writer's.
+	var steps []byte
+	var times [segmentPoints]int64
+	hasOneWithin := func(number uint32, count uint16) bool {
+		tl := h.timelines.At(number)
+		if tl.endsBefore(minT) {
+			return false
+		}
+		steps = pad(h.appendColumn(steps[:0], &tl.steps))
+		decodeTimes(times[:count], steps, len(steps)-padding)
+		return slices.ContainsFunc(times[:count], func(t int64) bool { return minT <= t && t <= maxT })
+	}
+	s := h.series.At(slot)
+	wantsLast := s.count > 0 && hasOneWithin(s.timeline, s.count)
+	var pieces []uint32
+	for at, isWanted := s.values.piece, wantsLast; at != 0; {
+		piece := slab.BytesFrom(&h.pieces, at)
+		size := len(bytesOf(piece))
+		if endsSegment(piece) {
+			isWanted = hasOneWithin(positionIn(piece))
+			size = len(steps)
+		}
+		if isWanted {
+			if err := meter.Add(0, size); err != nil {
+				return dst, err
+			}
+			pieces = append(pieces, at)
+		}
+		at = binary.LittleEndian.Uint32(piece)
+	}
+	return h.appendSegments(dst, s, pieces, wantsLast), nil
+}
+
+// appendSegments takes the pieces of the segments that are wanted, the last first.
+func (h *Head) appendSegments(dst []byte, s *series, pieces []uint32, wantsLast bool) []byte {
 	if len(pieces) > fewPieces {
 		dst = slices.Grow(dst, h.streamBytes(s, pieces)) // Growing it by steps would leave several times its size in garbage.
 	}
@@ -83,9 +127,9 @@ func (h *Head) stream(dst []byte, slot uint32, need Need, mostPieces int) (_ []b
 		}
 	}
 	if !wantsLast {
-		return dst[:start], true
+		return dst[:start]
 	}
-	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count), true
+	return h.completeSegment(append(dst, s.values.latest[:s.values.size]...), start, s.timeline, s.count)
 }
 
 // completeSegment takes a stream that ends with the values of a segment, which begins at start.
