@@ -35,6 +35,7 @@ type Budget struct {
 
 	limit   int64
 	history historyPromise
+	tenants tenantCount
 	// left is negative on a node that is over its limit.
 	left   func() int64
 	owed   atomic.Int64

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -33,6 +34,12 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	if err == nil {
 		r.noteTenant()
 		return nil
+	}
+	if errors.Is(err, catalog.ErrTooManyTenants) {
+		refusal := limits.Refuse(limits.Memory, 10*time.Second, "tenant %s is new, and %v", r.Tenant, err)
+		// To the heartbeats it is a limit. Or else a flood of names would pass for most tenants, and hold everybody's alerts.
+		r.watch.Refused("max_tenants", refusal.Detail)
+		return refusal
 	}
 	refusal := limits.Refuse(limits.Unavailable, time.Second,
 		"tenant %s is new, and cannot be created just now: %v", r.Tenant, err)

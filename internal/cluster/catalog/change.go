@@ -42,6 +42,8 @@ type attempt struct {
 	NoteRaises bool `json:"note_raises,omitempty"`
 	// At is when it was sent, from cluster version 12.
 	At int64 `json:"at,omitempty"`
+	// MostTenants, from cluster version 12, refuses a Configure that would make more. See new_tenants.go.
+	MostTenants int `json:"most_tenants,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -81,6 +83,9 @@ func (s *state) applyAttempt(a attempt) error {
 	}
 	if a.Inherited && !s.mayInherit(a.Change) {
 		return invalid("%v", ErrConflict)
+	}
+	if s.wouldExceed(a.MostTenants, a.Configure) {
+		return invalid("%v", ErrTooManyTenants)
 	}
 	s.sentAt = a.At
 	edited := s.beforeEdit(a.Change)

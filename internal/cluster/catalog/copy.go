@@ -24,6 +24,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Cut, if set, reports whether a fault keeps this copy from the catalog's replicas.
 	Cut func() bool
+	// MayMakeTenant, if set, is budget.Budget's.
+	MayMakeTenant func(tenants int) error
 }
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.

@@ -121,6 +121,16 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked, tenant.ErrSuspended or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	return c.apply(ctx, change, change.Configure != nil && change.Configure.ByTenant)
+}
+
+// apply takes byClient for a Configure that must not make more tenants than there is memory for.
+func (c *Catalog) apply(ctx context.Context, change Change, byClient bool) error {
+	if byClient {
+		if err := c.checkNewTenant(change.Configure); err != nil {
+			return err
+		}
+	}
 	if change.Configure != nil {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)
@@ -146,6 +156,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		})
 		if !c.Versions().Current.WritesV11() {
 			a.At = c.cfg.Clock.Now().UnixMilli()
+			if byClient {
+				a.MostTenants = read(c, (*state).mostTenants)
+			}
 		}
 		entry, err := json.Marshal(a)
 		if err != nil {
@@ -272,24 +285,6 @@ func (c *Catalog) JSON(ctx context.Context) ([]byte, error) {
 	return c.encodings.join(ctx, func() ([]byte, error) { return c.Snapshot().encode() })
 }
 
-// EnsureTenant returns a tenant, which it creates if there is none.
-func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
-	if t, ok := c.Tenant(id); ok {
-		return t, nil
-	}
-	if err := tenant.CheckID(id); err != nil {
-		return nil, invalid("%v", err)
-	}
-	if err := c.Apply(ctx, Change{Configure: &Configure{Tenant: id}}); err != nil {
-		return nil, err
-	}
-	t, ok := c.Tenant(id)
-	if !ok {
-		return nil, ErrBeingDeleted
-	}
-	return t, nil
-}
-
 // PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow, Exempt and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
@@ -332,7 +327,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrSuspended, ErrOtherRun, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrSuspended, ErrOtherRun, ErrTooManyTenants, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
 		if reason == err.Error() {
 			return err
 		}
