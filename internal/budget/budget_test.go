@@ -138,3 +138,31 @@ func TestABorrowerLeavesRoomForItsResultAndForOtherTenants(t *testing.T) {
 	require.ErrorIs(t, err, budget.ErrExceeded)
 	require.False(t, greedy.Contended(), "it would not fit on an idle node either")
 }
+
+func TestATightNodeTakesSomeNewTenantsAndNoFloodOfThem(t *testing.T) {
+	n, tenants := newNode(256*mib), 100
+	flood := func() (made int) {
+		for ; made < 5000 && n.MayMakeTenant(tenants) == nil; made++ {
+			tenants++
+		}
+		return made
+	}
+	for range 2 {
+		n.used = 100 * mib
+		require.Equal(t, 5000, flood())
+		n.used = 200 * mib
+		require.Equal(t, 256*mib/32/budget.BytesPerTenant, flood())
+	}
+}
+
+func TestALoanGivesBackOnlyWhatItTook(t *testing.T) {
+	memory := newNode(4000 * mib).Queries
+	lease := memory.Lease("a")
+	require.NoError(t, lease.Grow(10*mib))
+	loan := lease.Loan()
+	require.NoError(t, loan.Grow(400*mib))
+	require.Error(t, loan.Grow(400*mib))
+	require.NoError(t, lease.Grow(10*mib))
+	loan.Repay()
+	require.EqualValues(t, 20*mib, memory.Used())
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/cluster/absentee"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/maintenance/compactor"
 	"github.com/harborlight/tidemark/internal/maintenance/losses"
@@ -80,11 +81,12 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	absentees := absentee.New(absentee.Config{Self: n.self.ID, Catalog: n.catalog, Network: n.network, Clock: n.env.clock, Sizes: store.Sizes})
 	n.host, err = multiraft.Open(multiraft.Config{
 		Self: n.self.ID, FS: logs, Clock: n.env.clock, Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Gone: n.gone, MakeRoom: n.makeRoom, Reclaimable: n.reclaimable, Copied: n.copied, Reached: n.progress(), Witnesses: n.witnesses,
 		Limits: n.env.logLimits(n.cfg.MemoryBytes), PaceCatchUp: n.scheduler.RunCatchUp, Fullness: n.budget.Fullness,
-		Speed: n.machine.Speed, Evidence: n.openEvidence(),
+		Foresee: absentees.Foresee, Speed: n.machine.Speed, Evidence: n.openEvidence(),
 		Critical: func(g multiraft.Group) bool { return g == catalog.Group },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			if g == catalog.Group {
@@ -103,7 +105,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	n.network.OnEnded(n.host.PeerEnded)
 	catalogReplica.Serve(n.network, n.host)
-	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost, n.noteMembers)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.finishFullStop, n.announceLost, n.noteMembers, absentees.Run)
 	n.assembleCompactorAndBackups(blocks, leader)
 	return store, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/head"
 )
 
@@ -51,6 +52,28 @@ func (s *Store) Holdings() map[string]budget.Holding {
 		sh.addHoldings(holdings)
 	}
 	return holdings
+}
+
+// Sizes says what each shard's series take, with their parts of Owed and of the indexes. Any replica needs about that much.
+func (s *Store) Sizes() map[model.Partition]int64 {
+	s.mu.RLock()
+	indexes := maps.Clone(s.indexes)
+	s.mu.RUnlock()
+	bytesEach := make(map[string]int64, len(indexes))
+	for name, ix := range indexes {
+		bytesEach[name] = ix.BytesEach()
+	}
+	sizes := map[model.Partition]int64{}
+	for _, sh := range s.openShards() {
+		sh.reading(func() {
+			bytes := sh.table.Bytes() + int64(sh.table.Len())*headBytesPerSeries
+			for _, t := range sh.tenantsByNumber {
+				bytes += int64(t.known) * bytesEach[t.name]
+			}
+			sizes[sh.partition] = bytes
+		})
+	}
+	return sizes
 }
 
 // addHoldings divides the series table between the tenants by their series. No tenant's surplus is over the

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -118,9 +117,6 @@ func TestABurstIsStoppedByItsFullestReplica(t *testing.T) {
 
 func TestABurstDoesNotOverfillAFollowerThatWasAway(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "T760", "the follower passed its memory") {
-		return
-	}
 	c := startWithSmallFollower(t)
 	small := c.Nodes[2]
 	small.Kill()

@@ -152,6 +152,9 @@ func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, t != nil
 }
 
+// TenantCount is how many tenants there are.
+func (c *Catalog) TenantCount() int { return read(c, func(s *state) int { return len(s.tenants) }) }
+
 // Tenants returns all tenants, sorted by ID, each with the layout that the catalog's log gives it.
 func (c *Catalog) Tenants() []*tenant.Tenant {
 	known := c.tenantList.Load()

@@ -39,7 +39,7 @@ func (c *Catalog) checkNewTenant(change *Configure) error {
 		return ErrTooManyTenants
 	}
 	if c.cfg.MayMakeTenant != nil {
-		if err := c.cfg.MayMakeTenant(read(c, func(s *state) int { return len(s.tenants) })); err != nil {
+		if err := c.cfg.MayMakeTenant(c.TenantCount()); err != nil {
 			return fmt.Errorf("%w: %w", ErrTooManyTenants, err)
 		}
 	}

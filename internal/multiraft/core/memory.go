@@ -15,6 +15,12 @@ func (n *Node) tickMemory() {
 	if n.cfg.Fullness != nil {
 		n.memory = percent(100 * n.cfg.Fullness())
 	}
+	for _, peer := range n.peers {
+		if peer.foreseen = 0; peer.sharesGroup && n.cfg.Foresee != nil {
+			// A node that has just started has heard from nobody for one time-out.
+			peer.foreseen = percent(100 * min(100, n.cfg.Foresee(peer.id, n.now-peer.lastHeard >= 2*peerTimeoutTicks)))
+		}
+	}
 }
 
 // unsavedLimit is what the machines may hold between them before the largest take snapshots.
@@ -26,10 +32,11 @@ func (n *Node) unsavedLimit() int64 {
 }
 
 // tickFullestFollower keeps Status.FullestFollower up to date. A follower must apply whatever is committed, so only its
-// leader can refuse for it. One that is silent has no say.
+// leader can refuse for it. One that is silent or behind counts as Config.Foresee says.
 func (l *leaderState) tickFullestFollower() {
 	var fullest percent
 	for _, f := range l.followers {
+		fullest = max(fullest, f.peer.foreseen)
 		if l.r.n.isActive(f.peer) {
 			fullest = max(fullest, f.peer.memory)
 		}

@@ -284,6 +284,9 @@ func (e *version) release(pool *slab.Pool) {
 	e.lists.Free(pool)
 }
 
+// BytesEach is the index's memory for each of its series.
+func (ix *Index) BytesEach() int64 { return ix.Bytes() / max(1, ix.series.Load()) }
+
 // Bytes is the index's memory.
 func (ix *Index) Bytes() int64 {
 	ix.mu.RLock()
