@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -48,6 +49,20 @@ func TestANodeWhoseReleaseDoesNotFitGivesUpAtOnce(t *testing.T) {
 		defer cancel()
 		_, err := newcomer.Join(ctx)
 		require.ErrorContains(t, err, "supports none before 8")
+	})
+}
+
+func TestANodeJoinsHoweverLongTheCatalogTakesToCome(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		member := f.serve(1, snapshot(1, 0, 1, 2))
+		member.cfg.Network.Handle(methodJoin, func(ctx context.Context, from rpc.NodeID, request []byte) ([]byte, error) {
+			clock.Sleep(ctx, 5*time.Minute)
+			return member.serveJoin(ctx, from, request)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Minute)
+		defer cancel()
+		_, err := f.node(2, Config{}, 1).Join(ctx)
+		require.NoError(t, err)
 	})
 }
 

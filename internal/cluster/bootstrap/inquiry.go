@@ -95,9 +95,9 @@ func (b *Bootstrapper) synced(ctx context.Context) bool {
 // inquire lets one node at a time send its catalog, since a dozen at once may not fit into memory. So that a silent
 // node does not hold up the others, it is first sent the empty inquiry, which wants none.
 func (b *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	first, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	f, err := rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, inquiry{})
+	f, err := rpc.CallAnyClusterJSON[inquiryResponse](first, b.cfg.Network, address, methodInquire, inquiry{})
 	if err != nil || q == (inquiry{}) {
 		return inquiryResponse{Address: f.Address, Cluster: f.Cluster}, err
 	}
@@ -107,7 +107,10 @@ func (b *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (
 	case <-ctx.Done():
 		return inquiryResponse{}, ctx.Err()
 	}
-	f, err = rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
+	err = b.patience.Try(ctx, func(ctx context.Context) (err error) {
+		f, err = rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
+		return err
+	})
 	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
 		f.Catalog = nil
 	}

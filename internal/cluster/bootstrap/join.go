@@ -76,9 +76,11 @@ func (b *Bootstrapper) joinThrough(ctx context.Context, address string) error {
 	if len(b.joined) > 0 {
 		return nil // The node has just founded a cluster.
 	}
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	s, err := rpc.CallAddressJSON[catalog.Snapshot](ctx, b.cfg.Network, address, methodJoin, b.cfg.Self)
+	var s catalog.Snapshot
+	err := b.patience.Try(ctx, func(ctx context.Context) (err error) {
+		s, err = rpc.CallAddressJSON[catalog.Snapshot](ctx, b.cfg.Network, address, methodJoin, b.cfg.Self)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -109,6 +111,9 @@ func (b *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, request []by
 		return nil, errors.New("this node has not joined a cluster yet")
 	}
 	if _, listed := c.Member(newcomer.ID); !listed {
+		// The caller may have more patience, but that is for the catalog's way back.
+		ctx, cancel := context.WithTimeout(ctx, joinTimeout/2)
+		defer cancel()
 		select {
 		case <-b.verified:
 		case <-ctx.Done():

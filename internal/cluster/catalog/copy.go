@@ -52,6 +52,7 @@ type Catalog struct {
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.
 	fetching chan struct{}
+	patience Patience
 	// changing is held by the one call of sendChange whose reply has changes.
 	changing    sync.Mutex
 	reshardings singleflight.Group

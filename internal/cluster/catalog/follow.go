@@ -35,8 +35,7 @@ const (
 	// if it answers. That leaves time for the rest of an answer within ten seconds, and in an outage within one.
 	outageWait, stallWait, electionWait = 900 * time.Millisecond, 4 * time.Second, 6 * time.Second
 
-	snapshotTimeout = 30 * time.Second
-	retryAfter      = 25 * time.Millisecond
+	retryAfter = 25 * time.Millisecond
 	// A node that has received changes pauses this long for each member before it polls again. However large the
 	// cluster and however many the changes, the replicas then answer at most 2,000 polls a second.
 	pausePerMember = 500 * time.Microsecond
@@ -362,31 +361,6 @@ func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, ti
 		return rep, c.fetchSnapshot(ctx, with, methodSnapshot, rep.Version)
 	}
 	return rep, c.applyChanges(rep)
-}
-
-// fetchSnapshot replaces this copy by another node's whole catalog, if that is newer. It fetches one at a time, and
-// none if the copy has reached the wanted version meanwhile.
-func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc.Method, wanted uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	select {
-	case c.fetching <- struct{}{}:
-		defer func() { <-c.fetching }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if c.Version() >= wanted {
-		return nil
-	}
-	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, method, nil)
-	if err != nil {
-		return err
-	}
-	s, err := decodeState(data)
-	if err == nil {
-		c.replace(s)
-	}
-	return err
 }
 
 // Adopt replaces this copy by a snapshot of the same cluster's catalog, if that is newer.

@@ -9,7 +9,7 @@ import (
 // Every node saves the whole catalog. It has all of it in memory as it starts, and gets it in one call when it joins
 // or is far behind. So all tenants together have a bounded room in it, and each may hold as much as it leaves free.
 const (
-	// maxRoom leaves a node time to encode the catalog and send it within a call's time-out.
+	// maxRoom keeps the catalog within one answer.
 	maxRoom = rpc.MaxAnswer / 2
 	// The room is one of so many parts of the smallest member's memory.
 	memoryParts = 16
