@@ -139,8 +139,15 @@ export function Dialog({ title, close, closing = "Done", children }: Titled & { 
     unread?.focus();
     return !unread && [...dialog.current!.querySelectorAll("textarea")].every((area) => area.reportValidity());
   };
+  // A browser lets a page refuse only every other request to close. The marks of the last edit are drawn before the timer runs.
+  const escape = (e: KeyboardEvent) => {
+    if (e.key !== "Escape" || e.defaultPrevented) return;
+    e.preventDefault();
+    (e.target as HTMLElement).blur(); // That hands over what is being typed.
+    setTimeout(() => dialog.current && mayClose() && close());
+  };
   return (
-    <dialog ref={dialog} onClose={close} onCancel={(e) => mayClose() || e.preventDefault()}>
+    <dialog ref={dialog} onClose={close} onKeyDown={escape} onCancel={(e) => mayClose() || e.preventDefault()}>
       <div class="stack">
         <div class="row">
           <h2>{title}</h2>

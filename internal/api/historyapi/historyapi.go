@@ -134,7 +134,7 @@ func (cfg Config) serve(w http.ResponseWriter, r *http.Request, id string) {
 	} else if kept.ForgottenUntil > max(0, start) {
 		warn("waits, silences and notifications up to %s have made way for later ones", date(kept.ForgottenUntil))
 	}
-	events = append(events, s.pick(kept.Events)...)
+	events = s.withoutOthersSilences(append(events, s.pick(kept.Events)...))
 	slices.SortStableFunc(events, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	if slices.ContainsFunc(kept.Events, s.mayLackStates) {
 		warn("%s, so changes of state may be missing", history.UnstoredAlerts)

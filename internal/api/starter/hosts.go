@@ -300,10 +300,7 @@ func (cfg Config) serveRetire(w http.ResponseWriter, r *http.Request, id string)
 		case h.State == Retired:
 			continue
 		}
-		marks = append(marks, model.Series{
-			Labels: model.FromStrings(model.MetricName, retiredMetric, hostLabel, name),
-			Points: []model.Point{{T: c.now.UnixMilli(), V: float64(until.UnixMilli()) / 1000}},
-		})
+		marks = append(marks, c.markOf(known[name], until))
 	}
 	leftOut, err := cfg.Write(r.Context(), c.tenant, marks, func(model.Labels) int { return retiredHeadroom })
 	if err == nil && len(leftOut) > 0 {
@@ -314,4 +311,15 @@ func (cfg Config) serveRetire(w http.ResponseWriter, r *http.Request, id string)
 		return
 	}
 	rest.Success(w, asked)
+}
+
+// markOf retires a host. The evaluations that still wait for an awaited one are of the past, so its mark begins before those.
+func (c *census) markOf(h Host, until time.Time) model.Series {
+	mark := model.Series{Labels: model.FromStrings(model.MetricName, retiredMetric, hostLabel, h.Name)}
+	value := float64(until.UnixMilli()) / 1000
+	if overdue := int64(h.LastSeen*1000) + silentAfter.Milliseconds(); h.State == Awaited && overdue < c.now.UnixMilli() {
+		mark.Points = append(mark.Points, model.Point{T: overdue, V: value})
+	}
+	mark.Points = append(mark.Points, model.Point{T: c.now.UnixMilli(), V: value})
+	return mark
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -49,6 +50,7 @@ func TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop(t *testing.T) {
 			return []watermark.Outlook{{Tenant: limit, Unseen: limit, Limit: limit}}
 		},
 		Write: func(_ context.Context, _ *tenant.Tenant, marks []model.Series, _ func(model.Labels) int) ([]model.Labels, error) {
+			c.Write("t", marks...)
 			for _, m := range marks {
 				retiredFor[string(m.Labels.Get(hostLabel))] = m.Points[0].V - float64(now.Unix())
 			}
@@ -65,4 +67,9 @@ func TestAHostThatMayBeRunningIsNotDeadAndGetsItsTimeToStop(t *testing.T) {
 	cfg.serveRetire(retired, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"hosts": ["late", "gone", "again"]}`)), "t")
 	require.Equal(t, http.StatusOK, retired.Code, retired.Body.String())
 	assert.Equal(t, map[string]float64{"late": 600, "gone": 0, "again": 600}, retiredFor)
+
+	// The evaluations since the host fell silent have yet to be judged.
+	waiting, err := cfg.Engine.Instant(t.Context(), "t", retirements, now.Add(silentAfter-120*time.Second), query.Options{})
+	require.NoError(t, err)
+	assert.Contains(t, waiting.Value.String(), `instance="late"`)
 }

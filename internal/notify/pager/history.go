@@ -45,7 +45,7 @@ func (s *Service) noteSilences(c *pagerstate.Change) {
 		var matchers []string
 		var named []model.Labels // A search for another alert passes the silence over.
 		for _, m := range silence.Matchers {
-			matchers = append(matchers, fmt.Sprintf("%s%s%.100q", m.Name, operators[[2]bool{m.Negated, m.Regex}], m.Value))
+			matchers = append(matchers, fmt.Sprintf("%s%s%.*q", m.Name, operators[[2]bool{m.Negated, m.Regex}], history.LongestMatcher, m.Value))
 			if string(m.Name) == labels.AlertName && !m.Negated && !m.Regex {
 				named = append(named, model.FromStrings(labels.AlertName, string(m.Value)))
 			}

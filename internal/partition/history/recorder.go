@@ -265,3 +265,6 @@ func (r *Recorder) serve(ctx context.Context, request *historypb.Request) ([]byt
 	}
 	return nil, replica.ProposeHistory(ctx, codec.AppendProto(nil, request.Batch))
 }
+
+// LongestMatcher is how many characters of a matcher's value the event of a silence has.
+const LongestMatcher = 100

@@ -9,6 +9,7 @@ import { useMay } from "../rights";
 import { Annotations, Runbook } from "./annotations";
 import { AwaitedSenders } from "./awaited";
 import { matchersFor } from "./matchers";
+import { FailingReceivers, FullBudgets, OwnAlerts } from "./notices";
 import { useSuppression, type Suppression } from "./suppressed";
 import { Tabs } from "./tabs";
 import "./alerts.css";
@@ -89,11 +90,14 @@ export function Alerts({ watermark, tenant }: { watermark: Live<Watermark>; tena
         {(answer) => (
           <>
             <Incomplete answer={answer} />
+            <FailingReceivers />
+            <FullBudgets />
             <SeriesLimit watermark={watermark.value} />
             {watermark.value?.awaited?.map((wait) => (
               <AwaitedSenders key={wait.summary} wait={wait} at={watermark.at} />
             ))}
             {watermark.value && <Holds watermark={watermark.value} at={watermark.at} />}
+            <OwnAlerts ruleNames={answer.data.groups.flatMap((g) => g.rules.map((r) => r.name))} />
             {answer.data.groups.length > 0 ? (
               <Groups
                 groups={answer.data.groups}
@@ -201,7 +205,7 @@ function Groups({
       ))}
       {quiet.length > 0 && (
         <Panel
-          title={urgent.length > 0 ? "Quiet" : "Nothing fires or waits"}
+          title={urgent.length > 0 ? "Quiet" : "No rule fires or waits"}
           note={`${plural(quiet.flatMap((g) => g.rules).length, "rule")} in ${plural(quiet.length, "group")}`}
         >
           {quiet.slice(0, most).map((g) => (
@@ -388,10 +392,15 @@ function RuleRow({
               <b class="toned">{quantity(+a.value)}</b>
               <p>
                 {a.state}
-                {a.suppressed && ` but ${a.suppressed}`}, active since {clock(Date.parse(a.activeAt) / 1000)} ·{" "}
-                <Link to={page("/silences", { matchers: matchersFor({ alertname: rule.name, ...labels }) })}>
-                  Silence
-                </Link>
+                {a.suppressed && ` but ${a.suppressed}`}, active since {clock(Date.parse(a.activeAt) / 1000)}
+                {may("rules") && (
+                  <>
+                    {" · "}
+                    <Link to={page("/silences", { matchers: matchersFor({ alertname: rule.name, ...labels }) })}>
+                      Silence
+                    </Link>
+                  </>
+                )}
               </p>
             </div>
           </div>

@@ -1,7 +1,21 @@
 import type { Labels } from "../api";
 
-/** It leaves out the punctuation that ends a sentence. No other scheme is linked, since a sender may choose the text. */
-const address = /(https?:\/\/[^\s<>"]*[^\s<>".,;:!?)\]'])/;
+/** No other scheme is linked, since a sender may choose the text. */
+const address = /(https?:\/\/[^\s<>"]+)/;
+
+const openers: Record<string, string> = { ")": "(", "]": "[" };
+
+/** Leaves out the punctuation that ends a sentence, and the brackets that the address has not opened. */
+function withoutPunctuation(text: string): string {
+  const last = text.at(-1)!;
+  const isStray = last in openers ? text.split(last).length > text.split(openers[last]).length : /[.,;:!?']/.test(last);
+  return isStray ? withoutPunctuation(text.slice(0, -1)) : text;
+}
+
+function linked(text: string) {
+  const href = withoutPunctuation(text);
+  return [<External href={href}>{href}</External>, text.slice(href.length)];
+}
 
 const External = ({ href, children }: { href: string; children: string }) => (
   <a class="external" href={href} title={href} target="_blank" rel="noreferrer">
@@ -10,7 +24,7 @@ const External = ({ href, children }: { href: string; children: string }) => (
 );
 
 const isRunbook = ([name, text]: [string, string]) =>
-  /^(run|play)book(_?url)?$/i.test(name) && /^https?:\/\/\S+$/.test(text.trim());
+  /^(run|play)book(_?url)?$/i.test(name) && /^https?:\/\/\S.*$/.test(text.trim());
 
 /** A rule's own annotations are still templates, so its link may not be known yet. */
 export function Runbook({ annotations = {} }: { annotations?: Labels }) {
@@ -25,9 +39,7 @@ export const Annotations = ({ annotations }: { annotations: Labels }) => (
       .filter((pair) => !isRunbook(pair))
       .sort(([a], [b]) => +(b === "summary") - +(a === "summary"))
       .map(([name, text]) => (
-        <p title={name}>
-          {text.split(address).map((part, i) => (i % 2 ? <External href={part}>{part}</External> : part))}
-        </p>
+        <p title={name}>{text.split(address).map((part, i) => (i % 2 ? linked(part) : part))}</p>
       ))}
     <Runbook annotations={annotations} />
   </>

@@ -4,6 +4,7 @@ import { useState } from "preact/hooks";
 import { Failure, call, request, unchangedSince, unlessMissing } from "../api";
 import { sentence } from "../format";
 import { Input, Refused, Select } from "../forms";
+import { hasUnsavedChanges } from "../leaving";
 import { useAction, useLive } from "../live";
 import { parseMatchers, printMatcher } from "./matchers";
 
@@ -13,6 +14,9 @@ export interface Receiver {
   name: string;
   integrations?: { name: string; failingSince?: string; lastNotifyAttemptError?: string; lastNotified?: string }[];
 }
+
+export const isFailing = (r: Receiver) => !!r.integrations?.some((i) => i.failingSince);
+export const hasSent = (r: Receiver) => !!r.integrations?.some((i) => i.lastNotified);
 
 export const useReceivers = (edits: number) =>
   useLive(`${edits}`, 10, (signal) => call<Receiver[]>("/alertmanager/api/v2/receivers", signal));
@@ -67,8 +71,11 @@ export function NewReceiver({ first, done }: { first: boolean; done: () => void 
     const given = Object.keys(fields).filter((key) => values[key]);
     const lacking = Object.keys(fields).find((key) => !values[key] && !optional?.includes(key));
     if (!name || lacking) throw new Failure(400, `fill in “${name ? fields[lacking!][0] : "Name"}”`);
+    const notURL = given.find((key) => key.endsWith("url") && !/^https?:\/\//i.test(values[key]));
+    if (notURL) throw new Failure(400, `“${fields[notURL][0]}” must begin with https:// or http://`);
     const matchers = takes ? parseMatchers(takes) : [];
     if (!matchers) throw new Failure(400, '“Takes the alerts with” needs labels like severity="critical", team="db"');
+    if (hasUnsavedChanges() && !confirm("Discard your changes to the routes and receivers below?")) return;
     const { text, headers } = await fetchConfig(tenant);
     if (first !== (text === undefined))
       throw new Failure(409, "someone else has just changed this; load the page again");
@@ -117,13 +124,21 @@ export function NewReceiver({ first, done }: { first: boolean; done: () => void 
   );
 }
 
-export function TestButton({ name }: { name: string }) {
-  const [trials, setTrials] = useState<{ integration: string; error?: string }[]>();
+type Trial = { integration: string; error?: string };
+
+export function TestButton({ name, tested }: { name: string; tested?: (arrived: boolean) => void }) {
+  const [trials, setTrials] = useState<Trial[]>();
   const { run, busy, failure } = useAction();
   const path = `/alertmanager/api/v2/receivers/test?${new URLSearchParams({ receiver: name })}`;
   const test = () => {
     setTrials(undefined);
-    run(async (tenant) => (await request(path, { method: "POST" }, tenant)).json(), setTrials);
+    run(
+      async (tenant) => (await request(path, { method: "POST" }, tenant)).json(),
+      (trials: Trial[]) => {
+        setTrials(trials);
+        tested?.(trials.length > 0 && !trials.some((t) => t.error));
+      },
+    );
   };
   return (
     <span class="row trial">

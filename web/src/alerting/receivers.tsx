@@ -6,7 +6,16 @@ import { useAction, useLive } from "../live";
 import { Refused } from "../forms";
 import { Await, Notice, Panel, Status } from "../parts";
 import { useMay } from "../rights";
-import { NewReceiver, TestButton, configPath, fetchConfig, useReceivers, type Receiver } from "./new-receiver";
+import {
+  NewReceiver,
+  TestButton,
+  configPath,
+  fetchConfig,
+  hasSent,
+  isFailing,
+  useReceivers,
+  type Receiver,
+} from "./new-receiver";
 import { Tabs } from "./tabs";
 
 const example = `alertmanager_config: |
@@ -63,10 +72,10 @@ export function Receivers() {
   );
 }
 
-function Health({ name, integrations = [] }: Receiver) {
+function Health(receiver: Receiver) {
+  const { name, integrations = [] } = receiver;
   const may = useMay();
-  const failing = integrations.some((i) => i.failingSince);
-  const sent = integrations.some((i) => i.lastNotified);
+  const [failing, sent] = [isFailing(receiver), hasSent(receiver)];
   const at = (time: string) => clock(Date.parse(time) / 1000);
   return (
     <div class="rule receiver">

@@ -5,6 +5,7 @@ import { clock, duration, plural, seconds, span } from "../format";
 import { useAction, useLive } from "../live";
 import { DurationInput, Input, Refused } from "../forms";
 import { Await, Empty, Notice, Panel, SeriesName, Status } from "../parts";
+import { useMay } from "../rights";
 import { parseMatchers, printMatcher, type Matcher } from "./matchers";
 import { fetchConfig } from "./new-receiver";
 import { Tabs } from "./tabs";
@@ -29,16 +30,19 @@ const alertsShown = 10;
 export function Silences() {
   const [changes, setChanges] = useState(0);
   const live = useLive(`${changes}`, 10, (signal) => call<Silence[]>(`${api}/silences`, signal));
-  const { run, failure } = useAction();
+  const { run, busy, failure } = useAction();
+  const mayEdit = useMay()("rules");
   const expire = ({ id }: Silence) =>
     run(() => request(`${api}/silence/${id}`, { method: "DELETE" }).then(() => setChanges(changes + 1)));
   const rank = (s: Silence) => Object.keys(tones).indexOf(s.status.state);
   return (
     <>
       <Tabs>
-        <Link class="button primary" to={here({ matchers: [""] })}>
-          New silence
-        </Link>
+        {mayEdit && (
+          <Link class="button primary" to={here({ matchers: [""] })}>
+            New silence
+          </Link>
+        )}
       </Tabs>
       {params("matchers").length > 0 && <Form key={param("matchers")} done={() => setChanges(changes + 1)} />}
       <Refused failure={failure} />
@@ -58,7 +62,7 @@ export function Silences() {
                     rank(a) - rank(b) || Math.abs(timeOf(a.endsAt) - live.at) - Math.abs(timeOf(b.endsAt) - live.at),
                 )
                 .map((silence) => (
-                  <SilenceRow key={silence.id} silence={silence} expire={() => expire(silence)} />
+                  <SilenceRow key={silence.id} silence={silence} busy={busy} expire={() => expire(silence)} />
                 ))}
             </Panel>
           )
@@ -68,7 +72,8 @@ export function Silences() {
   );
 }
 
-function SilenceRow({ silence, expire }: { silence: Silence; expire: () => void }) {
+function SilenceRow({ silence, busy, expire }: { silence: Silence; busy: boolean; expire: () => void }) {
+  const mayEdit = useMay()("rules");
   const { state } = silence.status;
   const matchers = silence.matchers.map(printMatcher).join(", ");
   const [start, end] = [silence.startsAt, silence.endsAt].map(timeOf);
@@ -85,12 +90,12 @@ function SilenceRow({ silence, expire }: { silence: Silence; expire: () => void 
         <p class="muted">{[silence.comment, silence.createdBy, when[state]].filter(Boolean).join(" · ")}</p>
       </div>
       <div>
-        {state === "expired" ? (
+        {!mayEdit ? null : state === "expired" ? (
           <Link class="button" to={here({ matchers })}>
             Silence again
           </Link>
         ) : (
-          <button class="expire" onClick={expire}>
+          <button class="expire" disabled={busy} onClick={expire}>
             End now
           </button>
         )}

@@ -4,7 +4,7 @@ import { units } from "../graph/units";
 import type { Tone } from "../parts";
 import type { Foreign, LeaveOut } from "./import";
 import { hasOtherTransformations, namedColumns } from "./import-table";
-import { columns, type Override, type Panel } from "./model";
+import { columns, regexOf, type Override, type Panel } from "./model";
 import { unknownFormats } from "./variables";
 
 const types: Record<string, Panel["type"]> = {
@@ -258,10 +258,16 @@ function overridesOf(p: Foreign, targets: Foreign[], omit: LeaveOut) {
   const overrides = given.flatMap(({ matcher, properties = [] }): Override[] => {
     const which = matcherOf(matcher, targets);
     if (!which) omit(`Overrides that match ${matcher.id}`);
+    const own = () => Object.assign({}, ...properties.map((property: Foreign) => propertyOf(property, omit)));
+    // A table's overrides name its columns, which are its queries whatever their legends.
+    const columnOf = (t: Foreign) => (targets.length === 1 ? "Value" : `Value #${t.refId}`);
+    const isMeant = (t: Foreign) =>
+      types[p.type] === "table" && !!which?.match && regexOf(which.match).test(columnOf(t));
+    if (targets.some(isMeant)) return targets.flatMap((t, query) => (isMeant(t) ? [{ query, ...own() }] : []));
     // Other tools make up a name for a series without a legend, and here it has none to match.
     const unnamed = targets.some((t) => !t.legendFormat || t.legendFormat === "__auto");
     if (which?.match && unnamed) omit("Overrides of series that have no legend");
-    return which ? [Object.assign(which, ...properties.map((property: Foreign) => propertyOf(property, omit)))] : [];
+    return which ? [{ ...which, ...own() }] : [];
   });
   return overrides.length > 0 ? overrides : undefined;
 }

@@ -19,6 +19,10 @@ export interface Imported {
 
 export function convert(json: Foreign): Imported {
   const from = json?.dashboard ?? json;
+  if ((from?.spec ?? from)?.elements)
+    throw new Error(
+      "It is in the format that has “elements” and “layout”. Export it in the classic format, with “panels”.",
+    );
   if (typeof from?.title !== "string") throw new Error("It has no title.");
   const leftOut: Imported["leftOut"] = new Map();
   const isOwn = from.schemaVersion === undefined && !from.panels && !from.templating;

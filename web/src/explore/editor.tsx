@@ -146,6 +146,13 @@ export function Editor({ query, run, field, template, children }: Props) {
       view.current!.dispatch({ changes: { from: 0, to: doc.length, insert: query } });
   }, [query]);
 
+  // A form gets the query only once the cursor leaves it.
+  useLayoutEffect(() => {
+    const guard = (e: Event) => field && typed() !== query && e.preventDefault();
+    addEventListener("beforeunload", guard);
+    return () => removeEventListener("beforeunload", guard);
+  }, [query]);
+
   return (
     <div class="query">
       <div class="editor" ref={host} onFocusOut={submitChanges} />

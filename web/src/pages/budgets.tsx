@@ -7,6 +7,7 @@ import { count, labelName, plural } from "../format";
 import { Input, Refused } from "../forms";
 import { useAction, useLive } from "../live";
 import { Await, Bar, Notice, Panel, type Titled } from "../parts";
+import { useMay } from "../rights";
 import { TenantTabs } from "./tabs";
 
 export interface Budget {
@@ -33,7 +34,7 @@ export async function editBudget(tenant: string, label: string, edit: (old?: Bud
   await request("/api/v1/settings", { method: "PUT", body: JSON.stringify({ series_budgets }) }, tenant);
 }
 
-const useStandings = (query: string, edits: number, every: number) =>
+export const useStandings = (query: string, edits: number, every: number) =>
   useLive(`${query} ${edits}`, every, (signal) =>
     call<{ data: Standing[] }>(`/api/v1/status/series_budgets?${query}`, signal),
   );
@@ -45,6 +46,7 @@ export function BudgetsPage() {
   const [edits, setEdits] = useState(0);
   const live = useStandings("", edits, 15);
   const { run, busy, failure } = useAction();
+  const mayEdit = useMay()("manage");
   const change = (label: string, edit: (old?: Budget) => Budget | undefined) =>
     run(
       (tenant) => editBudget(tenant, label, edit),
@@ -81,12 +83,16 @@ export function BudgetsPage() {
           mistake={param("max_series") && !max_series ? "a whole number" : ""}
           set={(text) => go(here({ max_series: text.replace(/,(?=\d{3}\b)/g, "") }))}
         />
-        <button class="dry-run" disabled={busy || !label || !max_series} onClick={() => save(true)}>
-          Save as a dry run
-        </button>
-        <button class="primary enforce" disabled={busy || !label || !max_series} onClick={() => save(false)}>
-          Enforce
-        </button>
+        {mayEdit && (
+          <>
+            <button class="dry-run" disabled={busy || !label || !max_series} onClick={() => save(true)}>
+              Save as a dry run
+            </button>
+            <button class="primary enforce" disabled={busy || !label || !max_series} onClick={() => save(false)}>
+              Enforce
+            </button>
+          </>
+        )}
       </div>
       <Refused failure={failure} />
       {label && <Trial label={label} limit={max_series} />}
@@ -97,16 +103,20 @@ export function BudgetsPage() {
           ) : (
             data.map((s) => (
               <Values key={s.label} standing={s} title={`${s.label}: ${s.dry_run ? "dry run" : "enforced"}`}>
-                <button class="flip" disabled={busy} onClick={() => setDryRun(s.label, !s.dry_run)}>
-                  {s.dry_run ? "Enforce" : "Make it a dry run"}
-                </button>
-                <button
-                  class="remove"
-                  disabled={busy}
-                  onClick={() => mayEnd(s.label) && change(s.label, () => undefined)}
-                >
-                  Remove
-                </button>
+                {mayEdit && (
+                  <>
+                    <button class="flip" disabled={busy} onClick={() => setDryRun(s.label, !s.dry_run)}>
+                      {s.dry_run ? "Enforce" : "Make it a dry run"}
+                    </button>
+                    <button
+                      class="remove"
+                      disabled={busy}
+                      onClick={() => mayEnd(s.label) && change(s.label, () => undefined)}
+                    >
+                      Remove
+                    </button>
+                  </>
+                )}
               </Values>
             ))
           )

@@ -51,12 +51,12 @@ export function HeldTenants() {
   );
 }
 
-const Reason = ({ cause: { partition, summary, detail } }: { cause: Cause }) => (
+const Reason = ({ cause: { partition, summary, detail, advice } }: { cause: Cause }) => (
   <p>
     <Link to={here({ partition })} title={`See partition ${partition}`}>
       {sentence(summary)}.
     </Link>{" "}
-    {sentence(detail)}.
+    {sentence(detail)}. {advice?.replaceAll("`", "")}
   </p>
 );
 

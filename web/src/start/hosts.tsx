@@ -3,7 +3,7 @@ import { Link, go, here, page, param } from "../address";
 import { call, request } from "../api";
 import { clock, count, plural, sentence, span } from "../format";
 import { Input, Refused } from "../forms";
-import { useAction, useLive } from "../live";
+import { useAction, useGet, useLive } from "../live";
 import { Await, Empty, Status, Warnings, type Tone } from "../parts";
 import { useMay } from "../rights";
 
@@ -123,39 +123,46 @@ const NoHosts = ({ filtered }: { filtered: boolean }) =>
     </Empty>
   );
 
-const List = ({ hosts, at, retire }: { hosts: Host[]; at: number; retire?: (hosts: Host[]) => void }) => (
-  <section class="panel">
-    <table class="hosts">
-      <thead>
-        <tr>
-          <th>State</th>
-          <th>Host</th>
-          <th>Last sample</th>
-          <th />
-        </tr>
-      </thead>
-      <tbody>
-        {hosts.map((h) => (
-          <tr key={h.name}>
-            <td>
-              <Status tone={tones[h.state]}>{h.state}</Status>
-            </td>
-            <td class="mono">
-              <Link to={page("/dashboards", { id: dashboardID, "var-host": h.name })}>{h.name}</Link>
-            </td>
-            <td class="muted" title={clock(h.last_seen)}>
-              {span(Math.max(0, at - h.last_seen))} ago
-            </td>
-            <td class="number">
-              {retire && h.state !== "retired" && (
-                <button aria-label={`Retire ${h.name}`} onClick={() => retire([h])}>
-                  Retire
-                </button>
-              )}
-            </td>
+function List({ hosts, at, retire }: { hosts: Host[]; at: number; retire?: (hosts: Host[]) => void }) {
+  const { value: boards } = useGet<{ data: { id: string }[] }>("/api/v1/dashboards", 0);
+  const pageOf = (name: string) =>
+    boards?.data.some((d) => d.id === dashboardID)
+      ? page("/dashboards", { id: dashboardID, "var-host": name })
+      : page("/", { query: `{__name__=~"node_load1|system.cpu.load_average.1m", instance=${JSON.stringify(name)}}` });
+  return (
+    <section class="panel">
+      <table class="hosts">
+        <thead>
+          <tr>
+            <th>State</th>
+            <th>Host</th>
+            <th>Last sample</th>
+            <th />
           </tr>
-        ))}
-      </tbody>
-    </table>
-  </section>
-);
+        </thead>
+        <tbody>
+          {hosts.map((h) => (
+            <tr key={h.name}>
+              <td>
+                <Status tone={tones[h.state]}>{h.state}</Status>
+              </td>
+              <td class="mono">
+                <Link to={pageOf(h.name)}>{h.name}</Link>
+              </td>
+              <td class="muted" title={clock(h.last_seen)}>
+                {span(Math.max(0, at - h.last_seen))} ago
+              </td>
+              <td class="number">
+                {retire && h.state !== "retired" && (
+                  <button aria-label={`Retire ${h.name}`} onClick={() => retire([h])}>
+                    Retire
+                  </button>
+                )}
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </section>
+  );
+}

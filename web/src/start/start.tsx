@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { Link, go, here, page, param } from "../address";
-import { NewReceiver, TestButton, useReceivers } from "../alerting/new-receiver";
+import { NewReceiver, TestButton, hasSent, isFailing, useReceivers } from "../alerting/new-receiver";
 import { call, condition, request, type Failure } from "../api";
 import { count, plural } from "../format";
 import { Refused } from "../forms";
@@ -155,8 +155,12 @@ function InstallPack({ pack }: { pack: Pack }) {
 function GetPaged() {
   const [edits, setEdits] = useState(0);
   const live = useReceivers(edits);
+  const [tests, setTests] = useState(new Map<string, boolean>());
+  const all = live.value ?? [];
+  const failing = all.filter((r) => !(tests.get(r.name) ?? !isFailing(r))).map((r) => r.name);
+  const works = failing.length === 0 && all.some((r) => tests.get(r.name) || hasSent(r));
   return (
-    <Step title="3. Get paged" done={!!live.value?.length && plural(live.value.length, "receiver")}>
+    <Step title="3. Get paged" done={works && plural(all.length, "receiver")}>
       <Await live={live}>
         {(receivers) =>
           receivers.length === 0 ? (
@@ -165,12 +169,16 @@ function GetPaged() {
             <>
               {receivers.map(({ name }) => (
                 <div class="row" key={name}>
-                  <b>{name}</b> <TestButton name={name} />
+                  <b>{name}</b>{" "}
+                  <TestButton name={name} tested={(arrived) => setTests((old) => new Map(old).set(name, arrived))} />
                 </div>
               ))}
+              {failing.length > 0 && <Notice tone="bad" title={`Pages do not reach ${failing.join(", ")}.`} />}
               <p>
-                Now stop a host, or its agent. HostDown pages after two to three minutes, once its silence can no longer
-                be late data. <Link to={page("/receivers")}>Edit routes and receivers</Link>
+                {works
+                  ? "Now stop a host, or its agent. HostDown pages after two to three minutes, once its silence can no longer be late data."
+                  : "Send a test, to see that pages arrive."}{" "}
+                <Link to={page("/receivers")}>Edit routes and receivers</Link>
               </p>
             </>
           )
