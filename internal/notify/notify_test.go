@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -112,6 +113,19 @@ func TestTheOutboxIsBounded(t *testing.T) {
 	op, lost := c.discardable(pages, both, 1000, noneInFlight)
 	require.Equal(t, []uint64{4}, op.Pages)
 	require.Equal(t, 1, lost)
+}
+
+func TestNoPageIsGivenUpHoweverManyWaitForAnAlertmanager(t *testing.T) {
+	const symptom = "a page that nobody has heard of is dropped"
+	if knownbug.Open(t, "E529", symptom) {
+		return
+	}
+	var pages []*rulestate.Page
+	for i := range uint64(maxResolved + 1) {
+		pages = append(pages, &rulestate.Page{ID: 1 + i, EndsAt: 2})
+	}
+	_, lost := newClient().discardable(pages, []string{"a"}, 1000, func(*rulestate.Page) bool { return false })
+	require.Zero(t, lost, symptom)
 }
 
 func TestAnErrorNamesOnlyTheHostOfAnAlertmanager(t *testing.T) {

@@ -10,7 +10,7 @@ Cause: Delivery of pages
 
 ## Known issue
 
-A full pager takes no new alerts, and sends only `TidemarkPagerFull`. Other tenants, or expired silences after a long stop, can leave a pager room for some 35. No test shows it yet.
+A full pager takes no new alerts, and sends only `TidemarkPagerFull`. Other tenants, or expired silences after a long stop, can leave a pager room for some 35.
 
 ## How it showed
 
@@ -43,3 +43,7 @@ A summary has no labels of a series, so a silence for one host does not mute it,
 
 A pager refuses alerts only as its log applies them, and answers with their number, so their sender does not know which rules to sum up. A summary itself finds no room in a full pager either.
 The answer would have to name the refused alerts, and the leader would store one summary for each name as it stores `TidemarkPagerFull`, with a bound on their number. The pager's room was only read, not run.
+
+## The marked test
+
+`TestAFullPagerStillTellsTheRouteOfAnAlertThatItHasNoRoomFor`, in `test/cluster`.

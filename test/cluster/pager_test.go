@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -328,4 +329,21 @@ func TestAPagerRefusesWhatIsTooMuchAndSaysWhenItIsFull(t *testing.T) {
 	require.NoError(t, err)
 	defer landed.Body.Close()
 	require.Equal(t, "/alerts?tenant=acme", landed.Request.URL.RequestURI())
+}
+
+func TestAFullPagerStillTellsTheRouteOfAnAlertThatItHasNoRoomFor(t *testing.T) {
+	t.Parallel()
+	const symptom = "nothing has the name by which the alert is routed"
+	if knownbug.Open(t, "A35", symptom) {
+		return
+	}
+	m := team{t, start(t, 1).Nodes[0].URL, "acme"}
+	m.configure(startWebhook(t).URL, true)
+	m.must("PUT", "/admin/tenants/acme", `{"max_alert_state_bytes": 4000}`)
+	for _, name := range []string{"A", "B", "C", "D", "DatabaseDown"} {
+		m.call("POST", "/alertmanager/api/v2/alerts", `[{"labels": {"alertname": "`+name+`"}}]`)
+	}
+	listed := m.must("GET", "/alertmanager/api/v2/alerts", "").body
+	require.Contains(t, listed, "TidemarkPagerFull")
+	require.Contains(t, listed, `"alertname":"DatabaseDown"`, symptom)
 }
