@@ -25,10 +25,10 @@ type hostFilter struct {
 	tenant   *tenant.Tenant
 	spelling decode.Rules
 
-	// open has the hosts whose tags may change a verdict. It is false for those that only may be about to announce a new key.
-	open map[string]bool
-	// hasSign says that the request is an Agent's.
-	hasSign bool
+	// open has the hosts whose tags may change a verdict.
+	open map[string]openHost
+	// agents has the hosts whose Agents have signed the request.
+	agents map[string]bool
 	// tags has the sets that those hosts have had in the request's span, once isSettled. If isUnknown, they could not be read.
 	tags                 map[string][]model.Labels
 	isSettled, isUnknown bool
@@ -39,9 +39,19 @@ type hostFilter struct {
 	joined model.Labels
 }
 
+type openHost struct {
+	// lacksKey says that a rule names a key which hosts are known to have, and isDropped that a series is dropped as it is.
+	lacksKey, isDropped bool
+}
+
 func (f *hostFilter) Drops(series model.Labels) (bool, error) {
 	drops, err := f.rules.Drops(series)
-	f.hasSign = f.hasSign || string(series.Get(model.MetricName)) == decode.AgentsSign
+	if string(series.Get(model.MetricName)) == decode.AgentsSign {
+		if f.agents == nil {
+			f.agents = map[string]bool{}
+		}
+		f.agents[string(series.Get(model.HostLabel))] = true
+	}
 	mayBeTag := func(name string) bool { return decode.MayBeHostTag(name, model.HalfLabel) }
 	isKnownKey := f.rules.LacksAny(f.tenant.TagKeys.IsOfHosts)
 	if err != nil || f.rules.DropsAnyway() || !(isKnownKey || (drops && f.rules.LacksAny(mayBeTag))) {
@@ -53,9 +63,10 @@ func (f *hostFilter) Drops(series model.Labels) (bool, error) {
 		return drops, nil
 	case !f.isSettled:
 		if f.open == nil {
-			f.open = map[string]bool{}
+			f.open = map[string]openHost{}
 		}
-		f.open[string(host)] = f.open[string(host)] || isKnownKey
+		was := f.open[string(host)]
+		f.open[string(host)] = openHost{was.lacksKey || isKnownKey, was.isDropped || drops}
 		return false, nil
 	case f.isUnknown:
 		return false, nil
@@ -104,22 +115,26 @@ func (in *Intake) filterByHostTags(ctx context.Context, j *job, r *request) erro
 	if f.isSettled = true; len(f.open) == 0 {
 		return nil
 	}
-	mayAnnounce := func(host string) bool {
+	// A flush waits only to save a series, and not for the hosts that its Agent reports on, which announce nothing.
+	isAwaited := func(host string) bool {
 		wait, _ := in.awaited.Get(awaitedHost{r.Tenant, host})
-		return (f.hasSign || r.Pace == tenant.DatadogPace()) && !r.Backfill && !wait.isOver
+		mayAnnounce := f.agents[host] || (f.agents == nil && r.Pace == tenant.DatadogPace())
+		return f.open[host].isDropped && mayAnnounce && !r.Backfill && !wait.isOver
 	}
-	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(f.open)), func(host string) bool { return !f.open[host] && !mayAnnounce(host) })
+	hosts := slices.DeleteFunc(slices.Sorted(maps.Keys(f.open)), func(host string) bool { return !f.open[host].lacksKey && !isAwaited(host) })
 	if len(hosts) > 0 {
 		var err error
 		// To refuse the request would stop a host's writes for as long as the bucket is down. An unwanted series does less harm.
 		f.tags, err = in.hostTags(ctx, r, hosts, j.builder.Oldest, j.builder.Newest)
 		f.isUnknown = err != nil
 	}
-	for _, host := range hosts {
-		if !f.isUnknown && mayAnnounce(host) && in.awaitsAnnouncement(awaitedHost{r.Tenant, host}, f.tags[host] != nil) {
-			return limits.Refuse(limits.Unavailable, 5*time.Second,
-				"the tenant's metric_relabel_configs may go by the tags of host %.200q, which its Agent has yet to announce", host)
-		}
+	// Every host's wait begins with the first try.
+	silent := slices.DeleteFunc(hosts, func(host string) bool {
+		return f.isUnknown || !isAwaited(host) || !in.awaitsAnnouncement(awaitedHost{r.Tenant, host}, f.tags[host] != nil)
+	})
+	if len(silent) > 0 {
+		return limits.Refuse(limits.Unavailable, 5*time.Second,
+			"the tenant's metric_relabel_configs may go by the tags of host %.200q, which its Agent has yet to announce", silent[0])
 	}
 	return j.builder.FilterAgain()
 }

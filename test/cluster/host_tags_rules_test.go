@@ -37,6 +37,27 @@ func TestADropRuleSeesTheTagsOfPointsFromBeforeTheirAnnouncement(t *testing.T) {
 	require.Equal(t, "50", d.sum("queue", now+30))
 }
 
+// G347
+func TestAFlushDoesNotWaitForTheHostsThatItsAgentReportsOn(t *testing.T) {
+	t.Parallel()
+	now := time.Now().Unix()
+	series := func(metric, host string) string {
+		return fmt.Sprintf(`{"metric": %q, "host": %q, "points": [[%d, 1]]}`, metric, host, now)
+	}
+	const dropRule = `{"metric_relabel_configs": [{"source_labels": ["env"], "regex": "dev", "action": "drop"}]}`
+	for rule, flush := range map[string][]string{
+		keepRule: {series("datadog.agent.running", "a"), series("vm.cpu", "vm-1")},
+		dropRule: {series("vm.cpu", "vm-2"), series("vm.cpu", "vm-3")},
+	} {
+		base := start(t, 1).Nodes[0].URL
+		team{t, base, "default"}.must("PUT", "/admin/tenants/default", rule)
+		d := datadogAgentAt(t, base)
+		d.announce("a", "env:prod")
+		a := call("POST", base+"/datadog/api/v1/series", `{"series": [`+strings.Join(flush, ", ")+`]}`, d.headers...)
+		require.NotContains(t, a.body, "has yet to announce", rule)
+	}
+}
+
 // E315
 func TestNoTenantInheritsADropRuleThatNamesItsHostsTag(t *testing.T) {
 	t.Parallel()

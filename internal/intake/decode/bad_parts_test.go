@@ -76,6 +76,15 @@ func TestAnAttributeThatCannotBeALabelCostsOnlyItsSeries(t *testing.T) {
 	}
 }
 
+func TestAQuoteInACommentOpensNoString(t *testing.T) {
+	var b Builder
+	body := "# quote=\"\nair,city=Zürich station=\"\",note=\"S\xfcd\",temp=3 1000\n"
+	require.NoError(t, b.Decode(lineProtocol(t, "ms"), []byte(body), Rules{MaxT: 9000}))
+	require.NoError(t, b.Invalid())
+	require.Len(t, b.Series, 1)
+	require.Equal(t, `{__name__="air_temp", city="Zürich"}`, b.Series[0].Labels.String())
+}
+
 func TestAStringThatIsNotUTF8CostsItsLineNothing(t *testing.T) {
 	body := " e,t=\"é\" f=1,s=\"\xff\" 1000\na,t=é f=1,s=\"\xff\" 1000\nb s=\"\\\xe9\n\xc3\",f=2 1000\nc,t=\xff f=3,s=\"\xff\" 1000\nd f=4 1000\n"
 	var b Builder

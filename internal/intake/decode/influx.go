@@ -128,7 +128,11 @@ func entrySize(text []byte) int { return walkEntry(text, func(int) {}) }
 // walkEntry is entrySize, and tells of each byte in a string that is not ASCII.
 func walkEntry(text []byte, notASCII func(at int)) int {
 	var inFields, inString bool
-	for i := len(text) - len(bytes.TrimLeft(text, " \t")); i < len(text); i++ {
+	entry := bytes.TrimLeft(text, " \t")
+	if bytes.HasPrefix(entry, []byte("#")) { // A comment has no strings.
+		return firstLineSize(text)
+	}
+	for i := len(text) - len(entry); i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '\\' && i+1 < len(text) && text[i+1] != '\n' && text[i+1] < utf8.RuneSelf:
 			i++
