@@ -30,11 +30,17 @@ const (
 type pieceID struct {
 	block *Block
 	index int64
+	// isSlice says that it is only a part of a piece, and that index counts those. See slices.go.
+	isSlice bool
 }
 
 func (id pieceID) bounds() (offset, length int64) {
-	offset = id.index * pieceBytes
-	return offset, min(pieceBytes, id.block.Size-offset)
+	length = pieceBytes
+	if id.isSlice {
+		length = sliceBytes
+	}
+	offset = id.index * length
+	return offset, min(length, id.block.Size-offset)
 }
 
 // diskBytes is what a cached piece takes of the disk.
@@ -56,7 +62,7 @@ func (b *Block) readAcross(p []byte, offset int64, read func(id pieceID, p []byt
 		if at < 0 || at >= b.Size {
 			return done, io.EOF
 		}
-		id := pieceID{b, at / pieceBytes}
+		id := pieceID{block: b, index: at / pieceBytes}
 		start, length := id.bounds()
 		n := int(min(int64(len(p)-done), start+length-at))
 		if err := read(id, p[done:done+n], at-start); err != nil {
@@ -74,12 +80,7 @@ func (b *Block) readPieces(p []byte, offset int64) (int, error) {
 func (s *Store) readPiece(id pieceID, p []byte, offset int64) error {
 	f, ok := s.pieces.Get(id)
 	if !ok {
-		data, ok := s.loose.Get(id)
-		if !ok {
-			return &Miss{id}
-		}
-		copy(p, data[offset:])
-		return nil
+		return s.loose.read(id, p, offset, s.cfg.Clock.Mono())
 	}
 	n, err := f.ReadAt(p, offset)
 	switch {
@@ -110,7 +111,7 @@ func (b *Block) ReadFetching(p []byte, offset int64, fetch func(*Miss) error) (i
 // DropPieces empties the cache of this block, so that pieces that have turned out to be damaged are fetched again.
 func (b *Block) DropPieces() {
 	for i := int64(0); i*pieceBytes < b.Size; i++ {
-		b.store.dropPiece(pieceID{b, i})
+		b.store.dropPiece(pieceID{block: b, index: i})
 	}
 }
 
@@ -207,7 +208,7 @@ func (s *Store) startFetch(id pieceID) *fetch {
 }
 
 func (s *Store) fetchPiece(id pieceID, began time.Duration) error {
-	if s.pieces.Contains(id) || s.loose.Contains(id) {
+	if s.pieces.Contains(id) || s.loose.has(id) {
 		return nil
 	}
 	offset, length := id.bounds()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,45 @@ func TestTheCacheGivesWayAsTheDiskFills(t *testing.T) {
 		disk.SetFree(free)
 		readAll()
 		require.Zero(t, f.cached())
+	}
+}
+
+// A countedBucket adds up the bytes that it is asked for.
+type countedBucket struct {
+	bucket.Bucket
+	bytes atomic.Int64
+}
+
+func (b *countedBucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	b.bytes.Add(length)
+	return b.Bucket.Get(ctx, name, offset, length)
+}
+
+// G320
+func TestBlocksThatAreReadSideBySideAreFetchedOnlyAFewTimesWhateverTheCacheHolds(t *testing.T) {
+	const page = 16<<10 + 100
+	for _, c := range []struct {
+		blocks, size int
+		free         int64
+	}{{40, 600 << 10, 0}, {1000, 20 << 10, 0}, {40, 2*mebibyte + 5, 0}, {80, mebibyte, 100 << 30}} {
+		bubble.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			blocks, want := make([]*blockstore.Block, c.blocks), make([][]byte, c.blocks)
+			for i := range blocks {
+				blocks[i], want[i] = f.createInBucket(fmt.Sprint(i), c.size)
+			}
+			f.disk.FS.(*vfstest.Memory).SetFree(c.free)
+			counted := &countedBucket{Bucket: f.bucket.Bucket}
+			f.bucket.Replace(counted)
+			for offset := 0; offset < c.size; offset += page {
+				for i, b := range blocks {
+					got, err := f.read(b, offset, min(page, c.size-offset))
+					require.NoError(t, err)
+					require.True(t, bytes.Equal(want[i][offset:][:len(got)], got))
+				}
+			}
+			require.Less(t, counted.bytes.Load(), int64(4*c.blocks*c.size), "%+v", c)
+		})
 	}
 }
 

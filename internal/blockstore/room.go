@@ -4,9 +4,6 @@ package blockstore
 // retained files it never takes more than a third of the space that would be free without it, beyond LeastFreeBytes.
 // A piece that finds no room on the disk stays in memory for a while, so that a full disk makes reads slower but not short.
 
-// maxLoosePieces bounds the pieces in memory.
-const maxLoosePieces = 32
-
 // Trim shrinks the cache if the disk has filled. It must be called every second or so.
 func (s *Store) Trim() {
 	if s.cachedBytes.Load() > 0 {
@@ -42,8 +39,9 @@ func (s *Store) evictPiece(id pieceID, f *file) {
 
 // keep puts a piece where reads will find it.
 func (s *Store) keep(id pieceID, data []byte) {
-	if !s.keepOnDisk(id, data) {
-		s.loose.Add(id, data)
+	s.loose.noteFetch(id, s.cfg.Clock.Mono())
+	if id.isSlice || !s.keepOnDisk(id, data) {
+		s.loose.add(id, data)
 	}
 	if id.block.released.Load() {
 		s.dropPiece(id)
@@ -65,5 +63,5 @@ func (s *Store) keepOnDisk(id pieceID, data []byte) (kept bool) {
 
 func (s *Store) dropPiece(id pieceID) {
 	s.pieces.Remove(id)
-	s.loose.Remove(id)
+	s.loose.drop(id)
 }

@@ -79,9 +79,9 @@ type Store struct {
 	stop    context.CancelFunc
 	open    *lru.Cache[*file, vfs.File]
 	pieces  *lru.Cache[pieceID, *file]
-	loose   *lru.Cache[pieceID, []byte] // the pieces that the disk has no room for
-	files   atomic.Uint64               // counts the files made, to give each its own name
-	fetches chan struct{}               // has an element for each piece being fetched
+	loose   *looseSlices
+	files   atomic.Uint64 // counts the files made, to give each its own name
+	fetches chan struct{} // has an element for each piece being fetched
 	// cachedBytes is what the pieces take of the disk.
 	cachedBytes atomic.Int64
 	// heardAt is how long after opened the bucket last sent some of a block.
@@ -133,7 +133,7 @@ func New(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.cfg.CacheBytes = max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))
-	s.loose, _ = lru.New[pieceID, []byte](maxLoosePieces) // The size is valid.
+	s.loose = newLooseSlices()
 	s.pieces, err = lru.NewWithEvict(int(s.cfg.CacheBytes/pieceBytes)+maxShortPieces, s.evictPiece)
 	if err != nil {
 		return nil, err
