@@ -62,5 +62,5 @@ A node that starts or joins decodes the whole catalog before it shelves anything
 | 768 MiB | 51 s | Not run | 4.6 |
 | **512 MiB** | 27 s | 46 s | 5.5 |
 
-The call that brings a newcomer the catalog has 30 s. We first chose 768 MiB, and took it back, since a slower machine might then never join. That leaves about four million rules like the benchmark's, or ten times Harborlight.
+The call that brings a newcomer the catalog had 30 s, and [now has what it needs](bugs/e528-a-new-node-must-get-the-whole-catalog.md). We first chose 768 MiB, and took it back, since a slower machine might then never join. That leaves about four million rules like the benchmark's, or ten times Harborlight.
 To have no ceiling, a node must save only what has changed, and fetch texts by their hash. By then the tenants' own records, at 2 KB each on every node, would be the next one, wherever the rules are.

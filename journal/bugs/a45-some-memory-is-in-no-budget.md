@@ -10,7 +10,7 @@ Cause: Overload and stalls
 
 ## Known issue
 
-Some memory is in no budget: the copy of a dense series' newest samples that is read back to check a retried sample, the state of rules that lag behind their group, a pager's records of what it has sent (7 times the size of its alerts), and its routes (H30).
+The state of rules that lag behind their group is in no budget. No test shows it yet.
 
 ## How it showed
 
@@ -24,6 +24,11 @@ Reading back was charged to its tenant's memory for queries, and read smaller pa
 
 The batches that are read back at once are now [bounded over all tenants](../overloads-that-end.md#memory), by the node's memory. That bounds how many such copies there are, and not their size.
 
-## The test
+## What has been fixed
 
-`TestReadingBackOnePointOfADenseHeadTakesNoMemoryUnasked` in `shard` is marked as expected to fail. Lanes, a pager's lists and routes have none.
+A read-back or a seal now copies only those segments of a dense series that have a point in its span, and counts them towards its 32 MiB. So a shorter span takes less. `TestReadingBackOnePointOfADenseHeadTakesNoMemoryUnasked` in `shard` was marked as expected to fail, and passes.
+`TestAStreamWithinASpanHasItsPointsAndFewOthers` in `head` compares such copies with plain lists.
+
+Selecting series [takes a budget as a parameter](../a-budget-is-a-parameter.md).
+
+The review also named two things that were bounded already, by a reading of the code. A pager's records count towards its memory, and [their lists](../fourth-attack.md#a-records-list) are about as large as its alerts. Routes went with cluster version 9.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Crashes and hangs
-
-Cause: Overload and stalls
-
-**This bug is open.**
-
-## Known issue
-
-Refused writes still make tenants, until no tenant can make a series, even after a restart. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -31,6 +21,15 @@ The same 50,000 IDs in a label do no harm.
 
 Sure of where, from a heap profile of 67,000 tenants: `catalog.(*state).setTenant` had 279 MB of 709, and `maps.clone` 102. The watermark's sources, the limiter and the scheduler's flows had about 50 each. That is 10 KB a tenant, in no budget. The intake has the catalog make the tenant before it asks for memory, and nothing limits their number. Every node keeps the catalog, so all should fill at once.
 
-## The same mistake elsewhere
+## The fix
 
-Rules and pagers have a bounded room in the catalog. Give tenants one too, by the smallest node's `--memory`, and answer 503 before making one.
+Clients can make one tenant for each 24 KiB of the smallest member's `--memory`: 10,922 with 256 MiB, and 349,525 with 8 GiB. The catalog's log judges that, so requests that race at several nodes cannot pass it.
+A node from 75% also stops after a further 32nd of its memory. A write beyond that gets 503 `memory`, and makes nothing. An administrator, a restore and a standby can still make any tenant. [The design](../room-for-tenants-and-absent-followers.md) has the options.
+
+## The test
+
+`TestClientsThatRaceMakeNoMoreTenantsThanTheSmallestMemberHasRoomFor` in `catalog`, and `TestATightNodeTakesSomeNewTenantsAndNoFloodOfThem` in `budget`. The outside test's script passes.
+
+## What it costs
+
+After such a flood an honest new tenant is refused too, until an administrator creates it or deletes others. An entry of the catalog has the new field `most_tenants`, from cluster version 12.

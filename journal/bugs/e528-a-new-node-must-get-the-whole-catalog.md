@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Crashes and hangs
-
-Cause: Overload and stalls
-
-**This bug is open.**
-
-## Known issue
-
-A new or wiped node must get the whole catalog in one call of 30 s. With the allowed 512 MiB of rules, its whole refill of them took 27 s on one machine. A slower machine or link may never join. No test shows it yet.
-
 ## How it showed
 
 An outside review of f5a61808 found it in the journal, the manual and the code.
@@ -19,3 +9,23 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** A rare combination
 - **Promise:** G18
 - **Source:** `journal/rules-on-the-shelf.md`; `snapshotTimeout` in `internal/cluster/catalog/follow.go`, `joinTimeout` in `internal/cluster/bootstrap`
+
+## The fix
+
+The deadline of a call that brings a whole catalog begins at 30 s, and doubles whenever it runs out, up to 64 minutes. That holds for joining, for an inquiry and for a copy that is far behind. A source that falls silent is given up at once.
+
+A second cause turned up on the way. A `Sync` fetched the catalog within its own 8 s, and held the only place for a fetch meanwhile. So with a busy caller, even a catalog that took 20 s never came. The fetch now outlasts its caller.
+
+| Option | Why not |
+|---|---|
+| Send it in pieces | The sender must keep one encoding for each caller, or each piece is of another version. It needs a new protocol beside the old one, and encoding still has to fit one deadline |
+| One long deadline | A peer whose disk hangs would hold the node for an hour |
+| A deadline on silence of the connection | Encoding is silent, and other traffic on the connection is not |
+
+## The test
+
+`TestACopyGetsTheWholeCatalogHoweverLongThatTakes` in `catalog`, and `TestANodeJoinsHoweverLongTheCatalogTakesToCome` in `bootstrap`. Both run on fake time. No slow link was tried on real nodes.
+
+## What it costs
+
+The tries that run out take at most twice as long as the one that succeeds. No format changes.
