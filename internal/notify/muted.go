@@ -154,7 +154,7 @@ func (d *Dispatcher) followMutes(ctx context.Context, r route, s *muteSurvey, pa
 	s.lateEnds, s.lateStarts = map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	for _, page := range pages {
 		delivery, taken := page.Delivery(to)
-		if isUnsentCopy(page, to) || (!taken && d.followUnsent(r.tenant, s, page, waited)) {
+		if isUnsentCopy(page, to) || (!taken && d.followUnsent(r.tenant, s, page, waited, mono)) {
 			shown, s.surveyUntil = true, mono+maxShown
 		}
 		if !taken || delivery.Resolved {

@@ -53,11 +53,10 @@ func quietOf(s Showing, standing pagerplan.Standing, now int64) quiet {
 }
 
 // followUnsent has a late page that the destination lacks wait for a survey. It reports whether surveys are needed for it.
-func (d *Dispatcher) followUnsent(tenant string, s *muteSurvey, page *rulestate.Page, waited map[uint64]time.Duration) bool {
+func (d *Dispatcher) followUnsent(tenant string, s *muteSurvey, page *rulestate.Page, waited map[uint64]time.Duration, mono time.Duration) bool {
 	if page.Rule == (rulestate.RuleID{}) || page.Settled || page.Listed {
 		return false
 	}
-	mono := d.Clock.Mono()
 	if !s.blind && pagerstate.IsLate(d.spellOf(tenant, page), page.StartsAt, d.latestTime()) {
 		s.lateStarts[page.ID] = cmp.Or(waited[page.ID], mono+startWaitsFor)
 	}

@@ -99,3 +99,18 @@ func TestAKeyThatFoundNoRoomIsJoinedAllTheSame(t *testing.T) {
 	_, got := w.vector(t, "t", `sum by (env, disk, host, none) (m{team="shop"})`, epoch, query.Options{})
 	require.Equal(t, map[string]float64{`{disk="a", env="prod", host="h"}`: 1}, got)
 }
+
+func TestADeletionCannotNameAKeyThatFoundNoRoom(t *testing.T) {
+	w := newTaggedHosts(t, 1)
+	w.SetTagKeys("t", tenant.TagKeys{OfHosts: []string{"env"}, Overflows: true})
+	w.announce("h", epoch, "env", "prod", "stage", "prod")
+	for selector, isRefused := range map[string]bool{`m{stage!="prod"}`: true, `m{env="a"}`: true, `m{disk="a"}`: false, `m{host="h"}`: false} {
+		selectors, err := query.ParseSelectors([]string{selector})
+		require.NoError(t, err)
+		if err = w.Nodes[0].Engine.CheckStored(t.Context(), "t", selectors); isRefused {
+			require.ErrorAs(t, err, new(*tenant.TagKeyError), selector)
+		} else {
+			require.NoError(t, err, selector)
+		}
+	}
+}

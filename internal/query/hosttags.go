@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -220,8 +221,27 @@ func (e *Engine) CheckStored(ctx context.Context, id string, selectors [][]*labe
 	if err := e.cfg.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	if t, ok := e.cfg.Catalog.Tenant(id); ok {
-		return t.TagKeys.Check(tenant.NamesIn(selectors...))
+	t, ok := e.cfg.Catalog.Tenant(id)
+	if !ok {
+		return nil
+	}
+	names := tenant.NamesIn(selectors...)
+	if err := t.TagKeys.Check(names); err != nil || !slices.ContainsFunc(names, t.TagKeys.IsOfHosts) {
+		return err
+	}
+	// The catalog had no room for some keys, so only the announcements have them all.
+	announcements := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, model.MetricName, model.HostInfoMetric)}}
+	announced, err := e.LabelNames(ctx, id, Search{Selectors: announcements, MinT: math.MinInt64, MaxT: math.MaxInt64}, Options{})
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if t.TagKeys.IsOfHosts(name) && slices.Contains(announced.Items, model.HostTagPrefix+name) {
+			return &tenant.TagKeyError{Key: name, OfHosts: true}
+		}
+	}
+	if !announced.Complete {
+		return errors.New("the tags of the tenant's Datadog hosts cannot all be read just now; try again, or select by host or by metric")
 	}
 	return nil
 }

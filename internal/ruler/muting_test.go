@@ -61,6 +61,9 @@ func mutings() map[string]muting {
 func (c muting) play(t *testing.T, start func(*world, string) *realPager, cut bool) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
+		for _, n := range w.nodes {
+			n.clock.creeps.Store(true)
+		}
 		interval := w.timeInterval(c.interval[0], max(c.interval[1], 60))
 		p := start(w, fmt.Sprintf(`route: {%s, routes: [{%s}]}, %s, %s`, quickRoute, c.route, critInhibitsWarn, interval))
 		p.silence("alertname=Warn", c.silence[0], c.silence[1])

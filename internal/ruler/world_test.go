@@ -115,7 +115,17 @@ type node struct {
 
 type steppedClock struct {
 	clock.Clock
-	step atomic.Int64
+	// If creeps is set, no two readings of Mono are alike, as with a real clock.
+	creeps   atomic.Bool
+	readings atomic.Int64
+	step     atomic.Int64
+}
+
+func (c *steppedClock) Mono() time.Duration {
+	if c.creeps.Load() {
+		c.readings.Add(1)
+	}
+	return c.Clock.Mono() + time.Duration(c.readings.Load())
 }
 
 func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.step.Load())) }

@@ -13,8 +13,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/prompb"
+
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -23,33 +26,48 @@ import (
 
 const notesSuffix = ".notes.json"
 
+// ErrNotesWithheld means that the source is a Tidemark, and gives its samples but not its notes.
+var ErrNotesWithheld = errors.New("the source's warnings, and which of Datadog's tags have several values")
+
 // Notes returns the source's notes that concern a span. A source that is not Tidemark has none.
 func (r Remote) Notes(ctx context.Context, s Span) (notes catalog.Notes, _ error) {
+	if has, err := r.hasNotes(ctx, s); !has {
+		return notes, err
+	}
 	err := client.Retry(ctx, defaultPatience, r.Waiting, func() error {
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.Patience, defaultPatience))
 		defer cancel()
 		answer, err := r.beside(ctx, "notes")
-		if err == nil {
-			defer answer.Body.Close()
-			if answer.Header.Get(client.NotesHeader) == "" {
-				return nil
-			}
-			return json.NewDecoder(io.LimitReader(answer.Body, maxFrameBytes)).Decode(&notes)
+		if err != nil {
+			return err
 		}
-		if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Header.Get(client.NotesHeader) == "" && !isOfAProxy(refusal.Status) {
-			return nil
+		defer answer.Body.Close()
+		if answer.Header.Get(client.NotesHeader) == "" {
+			return &client.Refusal{Status: http.StatusNotFound, Message: "another server answers for them"}
 		}
-		return err
+		return json.NewDecoder(io.LimitReader(answer.Body, maxFrameBytes)).Decode(&notes)
 	})
+	if client.StatusOf(err)/100 == 4 {
+		err = fmt.Errorf("%w: %w", ErrNotesWithheld, err)
+	}
 	notes.Rejections = slices.DeleteFunc(notes.Rejections, func(r tenant.Rejection) bool { return r.From > s.MaxT || r.Until < s.MinT })
 	notes.Samplings = slices.DeleteFunc(notes.Samplings, func(sampling tenant.Sampling) bool { return !sampling.Overlaps(s.MinT, s.MaxT) })
 	notes.FormerRules = slices.DeleteFunc(notes.FormerRules, func(f tenant.FormerRule) bool { return f.DeletedBefore <= s.MinT })
 	return notes, err
 }
 
-// isOfAProxy reports whether a status says that the source itself was not reached.
-func isOfAProxy(status int) bool {
-	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
+// hasNotes asks by remote read itself, since a proxy may pass on nothing else. A source that refuses is left to the copy.
+func (r Remote) hasNotes(ctx context.Context, s Span) (bool, error) {
+	nothing := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_EQ, Name: model.MetricName, Value: "tidemark_no_such_metric"}}
+	r.Warned = nil
+	answer, err := r.ask(ctx, asSamples, &prompb.Query{StartTimestampMs: s.MaxT, EndTimestampMs: s.MaxT, Matchers: nothing})
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Status/100 == 4 {
+		return refusal.Header.Get(client.NotesHeader) != "", nil
+	} else if err != nil {
+		return false, err
+	}
+	defer answer.Body.Close()
+	return answer.Header.Get(client.NotesHeader) != "", nil
 }
 
 // beside gets an endpoint that lies beside that of remote read.
@@ -58,7 +76,8 @@ func (r Remote) beside(ctx context.Context, endpoint string) (*http.Response, er
 	for name := range r.Header {
 		headers = append(headers, name, r.Header.Get(name))
 	}
-	return client.Cluster{URL: strings.TrimSuffix(r.URL, "read")}.Do(ctx, http.MethodGet, endpoint, nil, headers...)
+	address, _, _ := strings.Cut(r.URL, "?")
+	return client.Cluster{URL: strings.TrimSuffix(address, "read")}.Do(ctx, http.MethodGet, endpoint, nil, headers...)
 }
 
 // SaveNotes keeps the notes of one export, which has a name, since several may share the folder.

@@ -161,8 +161,15 @@ func JoinParts(parts []Gap) (gaps []Gap) {
 		}
 	}
 	for i, g := range gaps {
-		if step, known := stepAt[g.After]; known && g.FollowsOnlyPoint() {
-			gaps[i].Due, gaps[i].Unsure = g.After+step, false
+		// A pair's halves come to a seam at different times, and a series may pass another before its second point.
+		var latest int64
+		for seam := range stepAt {
+			if seam <= g.After {
+				latest = max(latest, seam)
+			}
+		}
+		if latest != 0 && g.FollowsOnlyPoint() {
+			gaps[i].Due, gaps[i].Unsure = g.After+stepAt[latest], false
 		}
 	}
 	return gaps

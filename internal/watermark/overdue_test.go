@@ -2,6 +2,8 @@ package watermark
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -69,5 +71,38 @@ func TestThePartsOfAReshardedSeriesHaveTheGapsOfTheWhole(t *testing.T) {
 			due = append(due, g.Due/1000)
 		}
 		assert.Equal(t, c.due, due, name)
+	}
+}
+
+// Each half is scraped every 15 s until both are cut off. They pass one resharding or two, and each part is read by itself.
+func TestAReshardedPairMissesItsNextPointWhenTheWholeWould(t *testing.T) {
+	ask := AskForOverdue(Span{From: 100_000, To: 300_000}, 0)
+	for seed := range uint64(200) {
+		rng := rand.New(rand.NewPCG(seed, 321))
+		reshardings := []int64{140_001, 140_001 + 16_000 + rng.Int64N(30_000)}[:1+rng.IntN(2)]
+		apart, cut := 1000*rng.Int64N(15), reshardings[len(reshardings)-1]+15_000+rng.Int64N(30_000)
+		halvesOf := func(from, to int64) (halves []Evidence) {
+			for _, first := range []int64{60_000, 60_000 + apart} {
+				e := Evidence{IsStale: func(int) bool { return false }}
+				for at := first; at < min(to, cut); at += 15_000 {
+					if at >= from {
+						e.Times = append(e.Times, at)
+					}
+				}
+				halves = append(halves, e)
+			}
+			return halves
+		}
+		var parts []Gap
+		bounds := slices.Concat([]int64{0}, reshardings, []int64{never})
+		for i := range len(bounds) - 1 {
+			halves := halvesOf(bounds[i], bounds[i+1])
+			parts = slices.Concat(parts, ask.GapsOf(halves...), halves[0].SeamsOf(reshardings), halves[1].SeamsOf(reshardings))
+		}
+		want, joined := ask.GapsOf(halvesOf(0, never)...), JoinParts(parts)
+		assert.NotEmpty(t, joined)
+		for _, g := range joined {
+			assert.Equal(t, want[0].Due, g.Due, "seed %d", seed)
+		}
 	}
 }

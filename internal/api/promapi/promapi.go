@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/remoteread"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/maintenance/losses"
 	"github.com/harborlight/tidemark/internal/model"
@@ -99,9 +100,13 @@ func Routes(cfg Config) []rest.Route {
 			TakesFilters: true,
 		})
 	}
+	read := a.handler(withoutMatch(a.remoteRead))
 	return append(routes, rest.Route{
-		Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(withoutMatch(a.remoteRead)),
-		TakesFilters: true,
+		Pattern: "POST /api/v1/read", Scope: rest.Read, TakesFilters: true,
+		Serve: func(w http.ResponseWriter, r *http.Request, tenant string) {
+			w.Header().Set(client.NotesHeader, "true")
+			read(w, r, tenant)
+		},
 	})
 }
 
