@@ -127,6 +127,10 @@ func selectorOf(series []model.Series) []*labels.Matcher {
 
 // endingOf returns a stale marker in the place of a series' first point.
 func endingOf(s *model.Series) model.Series {
+	return model.Series{Labels: slices.Clone(s.Labels), Points: []model.Point{{T: firstTime(s), V: math.Float64frombits(value.StaleNaN)}}}
+}
+
+func firstTime(s *model.Series) int64 {
 	at := int64(math.MaxInt64)
 	for _, p := range s.Points {
 		at = min(at, p.T)
@@ -134,7 +138,7 @@ func endingOf(s *model.Series) model.Series {
 	for _, h := range s.Histograms {
 		at = min(at, h.T)
 	}
-	return model.Series{Labels: slices.Clone(s.Labels), Points: []model.Point{{T: at, V: math.Float64frombits(value.StaleNaN)}}}
+	return at
 }
 
 // endRenamed must follow the storing of a request's points, so that no series ends before its successor has begun. The

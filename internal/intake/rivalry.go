@@ -2,12 +2,16 @@ package intake
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/intake/variant"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -17,6 +21,55 @@ func (job *write) noteRivalry(item *forward.Item) {
 	job.rivalry = cmp.Or(job.describeRivalry(item, rivalry), job.rivalry)
 	job.warning = cmp.Or(job.warning, limits.ConflictingSenders+": "+job.rivalry+". Each one's points are stored, and queries show one at a time")
 	item.Ack = otherwise
+}
+
+// keepRivalsApart names, to the leaders, the second writers of series that a resharding has just moved. A series is new to
+// its new partition, which would otherwise take their first switch there for a restart.
+func (in *Intake) keepRivalsApart(ctx context.Context, j *job, r *request) error {
+	t, window := r.tenant, variant.Window.Milliseconds()
+	if t.Layout.Fixed() || !j.hasVariants || len(t.Rejections) == 0 || !t.Layout.Straddles(j.builder.Oldest-window, j.builder.Newest) || in.version().WritesV11() {
+		return nil
+	}
+	type suspect struct {
+		series *model.Series
+		as     variant.Stream
+	}
+	var suspects []suspect
+	var halves []model.SeriesID
+	var times []int64
+	hasher := model.NewHasher(t.Seed(in.writer.seed), t.ID)
+	for i := range j.builder.Series {
+		s := &j.builder.Series[i]
+		id, before, stream := hasher.ID(s.Labels), firstTime(s)-window, variant.Of(s)
+		if stream.Kind() == 0 || t.Layout.Route(id, before) == t.Layout.Route(id, j.builder.Newest) || !hasHadRivals(t, s, before) {
+			continue
+		}
+		for _, as := range slices.Backward(stream.AsSecondWriter()) {
+			suspects, halves, times = append(suspects, suspect{s, as}), append(halves, as.HalfOf(id)), append(times, before)
+		}
+	}
+	if len(suspects) == 0 {
+		return nil
+	}
+	r.Task.StepAside()
+	active, sure := in.limiter.AreActive(ctx, t, halves, times)
+	if !sure {
+		return limits.Refuse(limits.Unavailable, time.Second, "tenant %s has been resharded, and a partition cannot say just now who writes some series", t.ID)
+	}
+	for n, s := range suspects {
+		if active[n] != 0 {
+			variant.Attach(s.series, s.as)
+		}
+	}
+	return nil
+}
+
+// hasHadRivals reports whether some series of a metric has had several writers since a time.
+func hasHadRivals(t *tenant.Tenant, s *model.Series, since int64) bool {
+	metric := string(s.Labels.Get(model.MetricName))
+	return slices.ContainsFunc(t.Rejections, func(noted tenant.Rejection) bool {
+		return noted.Why()&tenant.ConflictingSenders != 0 && noted.Until >= since && (noted.OfAnyMetric() || slices.Contains(noted.Metrics, metric))
+	})
 }
 
 // describeRivalry has answers warn of the series that an ack names, and says how to keep the first one's writers apart.

@@ -219,6 +219,9 @@ func (in *Intake) writeSeries(ctx context.Context, j *job, r *request) error {
 	if err := in.awaitAside(ctx, j, r); err != nil {
 		return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 	}
+	if err := in.keepRivalsApart(ctx, j, r); err != nil {
+		return err
+	}
 	class := forward.Live
 	if r.Backfill {
 		class = forward.Backfill

@@ -320,18 +320,33 @@ func TestTwoWritersAtOnePaceMixOnlyAtTheFirstSwitch(t *testing.T) {
 	})
 }
 
-func TestWritersThatTakeSlowTurnsAreNoticed(t *testing.T) {
-	if knownbug.Open(t, "E508", "they are mixed in silence") {
+// E508: the first three switches pass for a deployment, its rollback and a second try.
+func TestWritersThatTakeSlowTurnsAreStoredApart(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		between, turn := pick(h.random, 5*minute+10*second, 6*minute, 9*minute), pick(h.random, second, 40*second)
+		for n := range int64(59 * minute / between) {
+			h.stream(int(n%2), n*between, n*between+turn, 10*second, 1, 0)
+		}
+		for _, p := range h.play(t)[""] {
+			require.True(t, p.V > 2e7 || p.T < 3*between, "the first writer is back in the series at %d", p.T)
+		}
+		require.NotEmpty(t, h.warnings)
+		require.NotNil(t, h.rejections[h.id].Affecting("", h.began+between, h.began+between))
+	})
+}
+
+func TestTheFirstSwitchBetweenWritersIsNotMixed(t *testing.T) {
+	if knownbug.Open(t, "E508", "the series has both writers") {
 		return
 	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		h := &writerHistory{cluster: c, likeness: likenesses()["field"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
 			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
 		for w := range 2 {
-			h.stream(w, int64(w)*6*minute, 55*minute, 12*minute, 1, 0)
+			h.stream(w, int64(w)*3*second, minute, 10*second, 1, 0)
 		}
-		h.play(t)
-		require.NotEmpty(t, h.warnings, "they are mixed in silence")
+		stored := h.play(t)[""]
+		require.Equal(t, int(stored[0].V/1e7), int(stored[len(stored)-1].V/1e7), "the series has both writers")
 	})
 }
 

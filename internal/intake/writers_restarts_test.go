@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -142,35 +141,42 @@ func TestAProcessMayRestartUnderOneVariant(t *testing.T) {
 	})
 }
 
+// G224: either writer may be the first to reach a series' new partition.
 func TestWritersStayApartThroughAResharding(t *testing.T) {
-	if knownbug.Open(t, "G224", "they are mixed again") {
-		return
-	}
-	simulate(t, func(t *testing.T, c *cluster) {
-		narrow := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
-		h := &writerHistory{cluster: c, likeness: likenesses()["field"], id: "team", began: time.Now().Add(-time.Minute).UnixMilli(), value: ownCounters}
-		h.line = func(writer int, ms int64, v float64) (lines string) {
-			for host := range 20 {
-				lines += fmt.Sprintf([]string{"all_jobs,host=%d count=%f %d\n", "all,host=%d jobs_count=%f %d\n"}[writer], host, v, ms)
-			}
-			return lines
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		h.began = time.Now().Add(-8 * time.Minute).UnixMilli()
+		if spell := h.otlp; spell != nil && h.random.IntN(3) == 0 {
+			h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+			h.startOf = func(p written) int64 { return int64(p.writer-2) * 10 * minute }
 		}
+		narrow, _ := h.Tenant(h.id)
 		wide := *narrow
-		wide.Layout = tenant.NewLayout(wide.ID, seed, partitions, tenant.FirstSpan(2), tenant.Span{From: h.began + 10*second, ShardSize: 9})
-		c.change(func() { c.tenants[wide.ID] = &wide })
-		for i := range 20 {
-			h.send(sending{points: []written{{i % 2, int64(i) * second}}}).is(t, http.StatusNoContent, "")
+		wide.Layout = tenant.NewLayout(wide.ID, seed, partitions, tenant.FirstSpan(1), tenant.Span{From: h.began + minute + h.random.Int64N(10*second), ShardSize: 9})
+		for w := range 2 {
+			h.stream(w, int64(w)*5*second, 8*minute, 10*second, pick(h.random, 1, 1, 2), 0)
 		}
-		set, err := c.nodes[2].store.Select(t.Context(), shard.Selection{
-			Tenant: h.id, Partitions: wide.Layout.Partitions(), MinT: h.began + second, MaxT: h.began + minute, ReplicaLabel: "__replica__",
-			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__replica__", "")},
+		h.sort()
+		for _, s := range h.sendings {
+			h.change(func() {
+				noted := wide
+				noted.Rejections = h.rejections[h.id]
+				h.tenants[h.id] = &noted
+			})
+			require.Equal(t, 2, h.send(s).Code/100)
+		}
+		set, err := h.nodes[2].store.Select(t.Context(), shard.Selection{
+			Tenant: h.id, Partitions: wide.Layout.Partitions(), MinT: h.began + 50*second, MaxT: h.began + 8*minute, ReplicaLabel: "__replica__",
+			Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".*jobs_count"), labels.MustNewMatcher(labels.MatchEqual, "__replica__", "")},
 		})
 		require.NoError(t, err)
 		defer set.Close()
+		var values []float64
 		for i := range set.Len() {
 			var samples shard.Samples
 			require.NoError(t, set.Read(t.Context(), i, &samples))
-			require.False(t, slices.ContainsFunc(samples.V, func(v float64) bool { return v < 2e7 }), "they are mixed again")
+			values = append(values, samples.V...)
 		}
+		require.Len(t, values, 43)
+		require.False(t, slices.ContainsFunc(values, func(v float64) bool { return int(v/1e7) != int(values[0]/1e7) }), "they are mixed again")
 	})
 }

@@ -66,6 +66,15 @@ func (l *Limiter) allowMoved(ctx context.Context, t *tenant.Tenant, fresh []mode
 	})
 }
 
+// AreActive is nonzero for each of some series that is active in the partition that it had at its time. It reports whether
+// all the others are certain not to be.
+func (l *Limiter) AreActive(ctx context.Context, t *tenant.Tenant, ids []model.SeriesID, times []int64) (active []byte, sure bool) {
+	active = make([]byte, len(ids))
+	return active, l.allowActive(ctx, t, active, func(i int, ask func(model.Partition, model.SeriesID)) {
+		ask(t.Layout.Route(ids[i], times[i]), ids[i])
+	})
+}
+
 // Renamed is a Limiter for one request of a tenant that has just changed how it names series.
 type Renamed struct {
 	*Limiter

@@ -14,6 +14,8 @@ const (
 	// points' own times, so a backlog is judged as it would have been on time.
 	Window = 5 * time.Minute
 	window = int64(Window / time.Millisecond)
+	// longestPause is for how long a writer that has had a short turn may stay away, and still be known when it returns.
+	longestPause = 9 * window
 	// A writer may return mostReturns times, if the holder has had turnPoints in a row. That is a rollback and a second try.
 	mostReturns, turnPoints = 2, 3
 	// mirrorCredit is how often a writer may be ahead of its mirror before the two must agree again.
@@ -62,6 +64,8 @@ type contest struct {
 	// isSplit says that all but the holder go apart. It ends once no two have differed for a window.
 	isSplit    bool
 	differedAt int64
+	// reach takes the place of the window. It is longer if the writers' turns are.
+	reach int64
 
 	writers []writer
 	// recent has every sample after floor, in order of time. Only the shard knows of earlier ones.
@@ -78,7 +82,7 @@ type contest struct {
 // newContest takes the variant that a series had, of which at most the ID is known, and the time of its newest point.
 func newContest(former Variant, newest, first int64) *contest {
 	since := max(newest, first-window)
-	c := &contest{holder: former, heldSince: since, heldUntil: newest, floor: newest, differedAt: never, since: since, newest: since, rivalAt: since}
+	c := &contest{holder: former, heldSince: since, heldUntil: newest, floor: newest, differedAt: never, reach: window, since: since, newest: since, rivalAt: since}
 	if former != 0 {
 		c.writers = append(make([]writer, 0, 2), writer{variant: former, last: newest, apartUntil: never, hasCounted: true})
 		c.recent = append(make([]sample, 0, 2), sample{t: newest, v: math.NaN(), writer: former.ID()})
@@ -87,9 +91,11 @@ func newContest(former Variant, newest, first int64) *contest {
 }
 
 // isOverAt reports whether the holder has had the series to itself for long enough.
-func (c *contest) isOverAt(t int64) bool { return t-c.rivalAt > window }
+func (c *contest) isOverAt(t int64) bool {
+	return t-c.rivalAt > max(c.reach, longestPause) || (c.heldUntil-c.rivalAt >= c.reach && c.streak >= turnPoints)
+}
 
-func (c *contest) differsLately() bool { return c.newest-c.differedAt <= window }
+func (c *contest) differsLately() bool { return c.newest-c.differedAt <= c.reach }
 
 func (c *contest) find(id uint32) *writer {
 	if i := slices.IndexFunc(c.writers, func(w writer) bool { return w.variant.ID() == id }); i >= 0 {
@@ -141,10 +147,20 @@ func (c *contest) writerOf(p *point) *writer {
 	}
 	// After a restart, a writer's return does not show that it has run beside another.
 	w.hasCounted = w.hasCounted && p.start <= w.last
+	if pause := p.t - w.last; c.isSlowReturn(w, pause) {
+		c.reach = max(c.reach, pause*3/2)
+	}
 	if w.variant = p.variant; p.t > w.last {
 		w.last, w.hadOwnTime = p.t, hasOwnTime
 	}
 	return w
+}
+
+// isSlowReturn reports whether a writer has come back after another's turn, and after more than a window. Version 11 takes no
+// notice, since it would refuse the writer.
+func (c *contest) isSlowReturn(w *writer, pause int64) bool {
+	hasHadATurn := w.hasCounted && w.variant.ID() != c.holder.ID() && w.last < c.heldUntil
+	return hasHadATurn && window < pause && pause <= longestPause && !c.v11.refuses
 }
 
 // A placing is what a contest has found of one point.
@@ -257,7 +273,7 @@ func (c *contest) goesApart(p point, w *writer, at int) bool {
 	case p.writer == c.holder.ID():
 		c.streak++
 		return false
-	case p.t-c.heldUntil > window:
+	case p.t-c.heldUntil > c.reach:
 		c.isSplit = false
 	case w.credit > 0 && holder != nil && holder.credit > 0:
 		w.credit--
@@ -281,7 +297,7 @@ func (c *contest) takeOver(p point) { c.holder, c.heldSince, c.streak = p.varian
 
 // mayBeRollback reports whether a writer's return fits one sender. A Datadog Agent adds its host's tags for a while after each start.
 func (c *contest) mayBeRollback(p point) bool {
-	return c.streak >= turnPoints || (p.variant.Kind() == Gauge && differOnlyIn(HostTags, c.holder, p.variant))
+	return c.streak >= turnPoints || c.reach > window || (p.variant.Kind() == Gauge && differOnlyIn(HostTags, c.holder, p.variant))
 }
 
 // setApart notes that a point goes to its writer's half, and returns that.

@@ -22,7 +22,7 @@ const (
 	// BytesPerContest is about the most that one takes.
 	BytesPerContest = 1536
 	// A contest that no write has touched for idleTime is dropped.
-	idleTime = 10 * time.Minute
+	idleTime = time.Duration(longestPause) * time.Millisecond
 	// evictionSample is how many contests are looked at to find one that can be spared.
 	evictionSample = 8
 )
@@ -78,10 +78,10 @@ type Case struct {
 
 // hasHalf reports whether a writer's half of the series has had a point within a window before some time, or later.
 func (c *Case) hasHalf(of Variant, at int64) bool {
-	if c.NewestOf == nil {
-		return false
+	if of&wasApart != 0 || c.NewestOf == nil {
+		return of&wasApart != 0
 	}
-	newest, ok := c.NewestOf(c.Key.Series.OfRival(c.Key.Series.RivalOf(of.ID())))
+	newest, ok := c.NewestOf(of.HalfOf(c.Key.Series))
 	return ok && newest >= at-window
 }
 
@@ -120,6 +120,8 @@ func (j *Judge) contest(c *Case, state *contest) (keep uint32, _ *Verdict) {
 	case state != nil && state.isOverAt(first):
 		state = newContest(state.holder, state.heldUntil, first)
 	case state != nil:
+	case c.IsNew && slices.ContainsFunc(points, func(p point) bool { return p.variant&wasApart != 0 }):
+		state = newContest(0, first-1, first) // Its holder has yet to move here.
 	case c.IsNew:
 		state = newContest(0, never, first+window)
 	case c.Kept == contested:

@@ -11,7 +11,8 @@
 //   - A millisecond belongs to the half that had it first, whose shard then refuses a second value as usual.
 //   - A variant that is new to a series takes it over, as after a restart.
 //   - Two processes with one variant are two writers, once the one that started first writes after the other has.
-//   - One that returns, and is not reporting the same counter, goes apart until the two have not differed for five minutes.
+//   - One that returns, and is not reporting the same counter, goes apart until the two have not differed for five minutes,
+//     or for longer if their turns are.
 //
 // All of this is soft state. A new leader takes a live half for its predecessor's verdict.
 package variant
@@ -90,7 +91,7 @@ func (v Variant) ID() uint32 { return uint32(v) & (1<<idBits - 1) }
 
 // ofLife returns a variant of its own for one of two processes that differ in nothing but their starts.
 func (v Variant) ofLife(start int64) Variant {
-	return v ^ Variant((hashOfStart(start)>>(32-idBits+kindBits)|1)<<kindBits)
+	return v&^wasApart ^ Variant((hashOfStart(start)>>(32-idBits+kindBits)|1)<<kindBits)
 }
 
 func hashOfStart(start int64) uint32 { return uint32(uint64(start) * 0x9e3779b97f4a7c15 >> 32) }
@@ -142,6 +143,24 @@ func (v Stream) Kept(s *model.Series) uint32 {
 		return v.ID()
 	}
 	return v.ID() | hashOfStart(v.Start)>>idBits<<idBits
+}
+
+// wasApart is set in the variant of a writer that has a half in the partition which its series has moved out of.
+const wasApart Variant = 1 << 63
+
+// AsSecondWriter returns what the stream is called if it has been stored apart, the likelier first. A leader that is sent one
+// of these keeps it apart, though its own shard has no such half yet.
+func (v Stream) AsSecondWriter() []Stream {
+	plain := Stream{v.Variant | wasApart, v.Start}
+	if v.Start <= 0 {
+		return []Stream{plain}
+	}
+	return []Stream{{Variant: v.ofLife(v.Start) | wasApart}, plain}
+}
+
+// HalfOf returns the ID of the half in which a series keeps the writer's points apart.
+func (v Variant) HalfOf(series model.SeriesID) model.SeriesID {
+	return series.OfRival(series.RivalOf(v.ID()))
 }
 
 // OwnTime is the Start of a point that begins at its own time. OTLP marks a restart so, but some senders do it always.
