@@ -63,10 +63,7 @@ func TestAProcessThatKeepsRestartingMayReturn(t *testing.T) {
 		life := pick(h.random, 10*second, 30*second, minute)
 		h.restartEvery(life)
 		if h.random.IntN(2) == 0 && h.remedy != "histogram" {
-			counter := h.otlp
-			h.otlp = func(writer int, ms int64, v float64) string {
-				return strings.NewReplacer(`"sum"`, `"gauge"`, `"aggregationTemporality": 2, "isMonotonic": true,`, "").Replace(counter(writer, ms, v))
-			}
+			h.asGauge()
 		}
 		for from := int64(0); from < 8*minute; from += life {
 			h.stream(h.random.IntN(2), from, from+life, 10*second, 1, 0)
@@ -178,5 +175,58 @@ func TestWritersStayApartThroughAResharding(t *testing.T) {
 		}
 		require.Len(t, values, 43)
 		require.False(t, slices.ContainsFunc(values, func(v float64) bool { return int(v/1e7) != int(values[0]/1e7) }), "they are mixed again")
+	})
+}
+
+// asGauge has the writers report a gauge.
+func (h *writerHistory) asGauge() {
+	counter := h.otlp
+	h.otlp = func(writer int, ms int64, v float64) string {
+		return strings.NewReplacer(`"sum"`, `"gauge"`, `"aggregationTemporality": 2, "isMonotonic": true,`, "").Replace(counter(writer, ms, v))
+	}
+}
+
+// G340: a sender may work out its start anew for each point, as the present less an uptime.
+func TestASenderWhoseStartWobblesIsOneWriter(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.remedy != "unit" {
+			return
+		}
+		for _, wobble := range []func(at int64) int64{
+			func(at int64) int64 { return at % second },
+			func(at int64) int64 { return at % minute },
+			func(at int64) int64 { return at * 7919 % 13 % 2 * second },
+			func(at int64) int64 { return at * 7919 % 31 },
+			func(at int64) int64 { return -at / (15 * second) },
+		} {
+			one := *h
+			one.id, one.startOf = fmt.Sprint(h.id, "-", h.random.Int()), func(p written) int64 { return wobble(p.t) - 600*minute }
+			one.asGauge()
+			jitter := pick(h.random, int64(1), 3, 800)
+			for at := int64(0); at < 10*minute; at += 15 * second {
+				from := at + h.random.Int64N(jitter)
+				one.stream(0, from, from+1, second, 1, 0)
+			}
+			one.requireNoneApart(t)
+		}
+	})
+}
+
+func TestGaugesOfProcessesThatStartedTogetherAreStoredApart(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.remedy != "unit" {
+			return
+		}
+		h.asGauge()
+		spell, between := h.otlp, pick(h.random, int64(130), -700, 20_400)
+		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+		h.startOf = func(p written) int64 { return int64(p.writer)*between - 10*minute }
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 8*minute, 10*second, 1, 0)
+		}
+		stored := h.play(t)[""]
+		for _, p := range stored[8:] {
+			require.Equal(t, int(stored[8].V/1e7), int(p.V/1e7), "they are mixed at %d", p.T)
+		}
 	})
 }

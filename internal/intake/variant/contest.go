@@ -110,7 +110,19 @@ func (c *contest) isOfAnEarlierLife(p point) bool {
 		return false
 	}
 	w := c.find(p.writer)
-	return c.find(p.variant.ofLife(p.start).ID()) != nil || (w != nil && p.start < w.start && p.t > w.startedBy)
+	return c.find(p.variant.ofLife(p.start).ID()) != nil || (w != nil && p.start < w.start && p.t > w.startedBy && !c.mayWobble(p, w.start))
+}
+
+// mayWobble reports whether a point's start and a later one may be the same sender's, which takes the present less its uptime.
+// Such starts are close, and either never recur or are whole seconds apart. A counter needs no such excuse, since its values tell.
+func (c *contest) mayWobble(p point, later int64) bool {
+	const second, mostWobble, jitter = 1000, 61_000, 50
+	isSettled := func(start int64) bool {
+		first := slices.IndexFunc(c.recent, func(s sample) bool { return s.start == start })
+		return first >= 0 && slices.ContainsFunc(c.recent[first+1:], func(s sample) bool { return s.start == start })
+	}
+	between := later - p.start
+	return p.variant.Kind() == Gauge && between <= mostWobble && ((between+jitter)%second <= 2*jitter || !isSettled(p.start) || !isSettled(later))
 }
 
 // giveOwnWriter makes such a point one of a writer that has returned.
