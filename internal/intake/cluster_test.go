@@ -220,7 +220,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
 		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected, Containment: n.containment,
-		CatchUp: n.catchUp,
+		CatchUp: n.catchUp, Stored: storedReader{cluster: c},
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{

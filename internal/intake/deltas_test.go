@@ -64,14 +64,22 @@ type otlpDelta struct {
 	value     int
 }
 
-func (c *cluster) export(tenant string, deltas ...otlpDelta) response {
+func resourceOf(deltas ...otlpDelta) string {
 	var points []string
 	for _, d := range deltas {
 		points = append(points, fmt.Sprintf(`{"attributes": [{"key": "host", "value": {"stringValue": %q}}],
 			"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}`, d.host, d.start, d.at, d.value))
 	}
-	r := httptest.NewRequest(http.MethodPost, "/v1/metrics", strings.NewReader(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "requests",
-		"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [`+strings.Join(points, ",")+`]}}]}]}]}`))
+	return `{"scopeMetrics": [{"metrics": [{"name": "requests",
+		"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [` + strings.Join(points, ",") + `]}}]}]}`
+}
+
+func (c *cluster) export(tenant string, deltas ...otlpDelta) response {
+	return c.exportResources(tenant, resourceOf(deltas...))
+}
+
+func (c *cluster) exportResources(tenant string, resources ...string) response {
+	r := httptest.NewRequest(http.MethodPost, "/v1/metrics", strings.NewReader(`{"resourceMetrics": [`+strings.Join(resources, ",")+`]}`))
 	r.Header.Set("Content-Type", "application/json")
 	w := httptest.NewRecorder()
 	for _, route := range writeapi.Routes(c.intake) {
@@ -123,5 +131,19 @@ func TestAnSDKIsAskedToRetryWhileItStillCan(t *testing.T) {
 		require.Equal(t, "10", c.post("team", hosts("up", 0, 2, at, 1)).is(t, 503, "max_series").Header().Get("Retry-After"))
 		refused := c.export("team", otlpDelta{"a", 1, at.UnixNano(), 1}).is(t, 503, "max_series")
 		require.Equal(t, "3", refused.Header().Get("Retry-After"))
+	})
+}
+
+// A8: the two may be of two clients of StatsD, or an export and its retry.
+func TestEqualResourcesOfOneRequestAddUpAndAnswersWarn(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now()
+		one, another := resourceOf(otlpDelta{"a", 0, at.UnixNano(), 1}), resourceOf(otlpDelta{"a", 0, at.UnixNano(), 2})
+		require.NotContains(t, c.exportResources("calm", one, another).Body.String(), "too high")
+		require.Empty(t, c.rejections["calm"])
+
+		c.exportResources("team", one, another, one).is(t, 200, "too high")
+		c.expect("team", 1, 4)
+		require.Contains(t, c.rejections["team"].Affecting("requests", at.UnixMilli(), at.UnixMilli()).Warning(), "counts of requests may be too high")
 	})
 }

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -64,6 +65,23 @@ func (in *Intake) storeBoth(ctx context.Context, b *decode.Builder, r *request, 
 		store()
 	}
 	return stored, cmp.Or(err, refusal)
+}
+
+// checkSettingsOfExemplars is for a request without points, which would otherwise reach no leader that checks by which settings
+// it was read. It sends one an empty batch.
+func (in *Intake) checkSettingsOfExemplars(ctx context.Context, b *decode.Builder, r *request) error {
+	if len(b.Exemplars) == 0 || r.Backfill {
+		return nil
+	}
+	r.Task.StepAside()
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	empty := new(write)
+	empty.add(model.Series{}, r.tenant.Layout.First())
+	if err := in.writer.writeIDs(ctx, r.tenant, forward.Live, empty); !errors.Is(err, errStale) {
+		return err
+	}
+	return nil // The stamp is checked before the layout.
 }
 
 // storeExemplars returns a refusal if they cannot be stored in time, since no sender repeats what has been acknowledged.

@@ -159,3 +159,20 @@ func TestANewLeaderThatMissedALargerLimitEvictsNoExemplars(t *testing.T) {
 		require.Len(t, found, 8)
 	})
 }
+
+// G101
+func TestExemplarsAloneAreNotDroppedByALimitThatHasBeenRaised(t *testing.T) {
+	simulateBothWays(t, func(t *testing.T, c *cluster) {
+		c.leadAll(2)
+		earlier := *c.configure("team", func(s *tenant.Settings) { s.ExemplarBytes = 0 })
+		later := earlier
+		earlier.Revision, later.Revision, later.Settings.ExemplarBytes = 1, 2, 1<<20
+		c.change(func() { c.tenants["team"] = &later })
+		alone := []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "__name__", Value: "traced"}}, Exemplars: []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}}}
+		c.nodes[0].behind.Store(&earlier)
+		c.post("team", alone).is(t, 503, "has changed since")
+		c.nodes[0].behind.Store(nil)
+		c.post("team", alone).is(t, 204, "")
+		require.Empty(t, c.stored("team"))
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/decode"
@@ -105,7 +106,15 @@ func (in *Intake) noteDoubts(ctx context.Context, r *request, job *job) error {
 	if len(job.rivalled.Metrics) > 0 {
 		rivalled = new(job.rivalled.Union(*cmp.Or(rivalled, &job.rivalled)))
 	}
-	if (rivalled == nil && len(job.repeated.Metrics) == 0) || in.noteRejected == nil {
+	var deltas []tenant.Rejection
+	if len(job.repeated.Metrics) > 0 {
+		deltas = append(deltas, job.repeated)
+	}
+	if doubled := job.builder.Doubled; doubled != nil && !in.version().WritesV11() {
+		deltas = append(deltas, *doubled)
+		job.warning = cmp.Or(job.warning, strings.TrimPrefix(doubled.Warning(), "rejected: "))
+	}
+	if (rivalled == nil && deltas == nil) || in.noteRejected == nil {
 		return nil
 	}
 	// A call follows that may block, so the request is no part of a convoy.
@@ -116,11 +125,11 @@ func (in *Intake) noteDoubts(ctx context.Context, r *request, job *job) error {
 		return limits.Refuse(limits.Unavailable, 2*time.Second,
 			"some of these series have another writer, and the catalog cannot be reached to note that for tenant %s", r.Tenant)
 	}
-	if len(job.repeated.Metrics) > 0 {
-		// A refusal would gain nothing: after one, the next repeat is expected.
-		ctx, cancel := context.WithTimeout(ctx, repeatTimeout)
-		defer cancel()
-		_ = in.noteRejected(ctx, r.tenant, job.repeated)
+	// A refusal would gain nothing: after one, the next repeat is expected.
+	ctx, cancel = context.WithTimeout(ctx, repeatTimeout)
+	defer cancel()
+	for _, doubt := range deltas {
+		_ = in.noteRejected(ctx, r.tenant, doubt)
 	}
 	return nil
 }

@@ -22,12 +22,14 @@ import (
 
 // When a setting renames a tenant's series, the former ones would count beside the new for five minutes, and sums would
 // double. Stored labels do not say which series became which, but a request does: read by the former settings, it gives
-// the former names. So while a renaming is under way, each live request ends those series at the time of its own points.
+// the former names. So each live request from around a renaming, however late it comes, ends those series at the time of its own points.
 
 // findRenamed sets r.endings. It keeps no more of them than one part of a request may have.
 func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	now := j.kept.rules.Now
-	isUnderWay := func(renaming tenant.Renaming) bool { return renaming.IsUnderWay(now) }
+	isUnderWay := func(renaming tenant.Renaming) bool {
+		return renaming.IsUnderWay(now) || (len(j.builder.Series) > 0 && renaming.Concerns(j.builder.Oldest))
+	}
 	if r.Backfill || !slices.ContainsFunc(r.tenant.Renamings, isUnderWay) {
 		return
 	}

@@ -113,6 +113,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r)); err != nil {
 			return Written{}, err
 		}
+		if err := in.checkSettingsOfExemplars(ctx, b, r); err != nil {
+			return Written{}, err
+		}
 		stored, err := in.storeExemplars(ctx, b, r)
 		return Written{Exemplars: stored}, cmp.Or(err, b.Invalid())
 	}

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// syncTimeout leaves time to answer within a second when the catalog has no majority.
+	// syncTimeout bounds the wait for a change of the catalog that has yet to be made.
 	syncTimeout = 700 * time.Millisecond
 	// trimInterval is how soon cached results give way to other uses of memory.
 	trimInterval = 5 * time.Second
@@ -45,6 +45,8 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	// Confirm is a Sync that soon gives up, and reports whether it succeeded.
 	Confirm(ctx context.Context) bool
+	// ConfirmForAnswer is a Confirm that waits out an election, but not the loss of a majority.
+	ConfirmForAnswer(ctx context.Context) bool
 	// Version counts the changes that the cache has seen, and RetentionsVersion is one since which no retention has changed.
 	Version() uint64
 	RetentionsVersion() uint64
@@ -161,7 +163,9 @@ func New(cfg Config) *Engine {
 		Guard: cfg.Guard, Self: cfg.Network.Self(), Fetch: e.fetchWitnesses, Windows: e.windows, Spent: cfg.Spent,
 		Standing: e.standing, WorthStanding: func(points, values int64) bool { return e.worthStanding(points, values) }, Stood: e.metrics.stood.Inc,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
-			t, _ := e.lookUp(ctx, id, syncTimeout/8)
+			ctx, cancel := context.WithTimeout(ctx, syncTimeout/8)
+			defer cancel()
+			t, _ := e.lookUp(ctx, id)
 			return t
 		},
 		Positions: e.positions,
@@ -194,15 +198,13 @@ func (e *Engine) positions(partitions []uint32) []quorum.Position {
 
 // lookUp finds a tenant, and catches up with the catalog if it does not know it. If it returns nil, sure says
 // whether the tenant is known not to exist.
-func (e *Engine) lookUp(ctx context.Context, id string, timeout time.Duration) (t *tenant.Tenant, sure bool) {
+func (e *Engine) lookUp(ctx context.Context, id string) (t *tenant.Tenant, sure bool) {
 	if t, ok := e.cfg.Catalog.Tenant(id); ok {
 		return t, true
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	err := e.cfg.Catalog.Sync(ctx)
+	sure = e.cfg.Catalog.ConfirmForAnswer(ctx)
 	t, _ = e.cfg.Catalog.Tenant(id)
-	return t, err == nil
+	return t, sure
 }
 
 // run calls f with a new read of the tenant. It calls f again with a fresh one after any error that starting again
@@ -247,6 +249,8 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 			return nil, failure{ErrUnavailable, tenant.ErrDeleted}
 		}
 		next.options.View = nil
+	case errors.Is(err, ErrLimit) && r.learnsOfNewSettings(ctx):
+		next.options.View = nil
 	case !r.options.Background && !(r.straddles && errors.Is(err, errTooMuchForANode)):
 		return nil, err
 	case r.options.Background && r.lease.Contended():
@@ -268,4 +272,31 @@ func (r *read) learnsOfDeletion(ctx context.Context) bool {
 	}
 	t, ok := r.cfg.Catalog.Tenant(r.id)
 	return !ok || t.Generation != r.tenant.Generation
+}
+
+// learnsOfNewSettings reports whether a dashboard's read has gone by settings that had been changed, as on a node that has just woken.
+func (r *read) learnsOfNewSettings(ctx context.Context) bool {
+	return !r.options.Background && r.cfg.Catalog.Confirm(ctx) && r.revisionsNow() != r.revisions
+}
+
+// revisionsNow adds up those of the read's tenants, as this node has them.
+func (r *read) revisionsNow() (sum uint64) {
+	for _, id := range tenant.Split(r.id) {
+		if t, ok := r.cfg.Catalog.Tenant(id); ok {
+			sum += t.Revision
+		}
+	}
+	return sum
+}
+
+// learnsOfResharding reports whether this node's catalog now has the newer layout that a partition has reported.
+func (r *read) learnsOfResharding(ctx context.Context) bool {
+	t, ok := r.cfg.Catalog.Tenant(r.id)
+	if isKnown := ok && len(t.Layout.Spans) > len(r.tenant.Layout.Spans); !isKnown && !r.cfg.Catalog.ConfirmForAnswer(ctx) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_, err := r.cfg.Catalog.Resharded(ctx, r.tenant)
+	return err == nil
 }

@@ -111,6 +111,8 @@ type read struct {
 	changes      shard.Changes
 	changesSince int64
 
+	// revisions is what revisionsNow was when the read took its limits.
+	revisions            uint64
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
 	maxWork              time.Duration // for background work, in place of a limit on all its time
@@ -144,16 +146,17 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		r.tenant = v.tenant
 		r.readIndexes = v.readIndexes
 	} else {
-		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
+		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id)
 	}
 	if err := tenant.CheckCaller(ctx); err != nil {
 		return failure{ErrUnavailable, err}
 	}
 	settings := tenant.Defaults()
 	if r.tenant != nil {
-		settings = r.tenant.Settings
+		settings, r.revisions = r.tenant.Settings, r.tenant.Revision
 		r.coverage = Coverage{Complete: true, Watermark: math.MaxInt64}
 	} else if tenant.IsSeveral(r.id) {
+		r.revisions = r.revisionsNow()
 		settings = tenant.SettingsAcross(r.id, r.cfg.Catalog.Tenant)
 		r.waits = &sharedWaits{catalogSilent: !r.coverage.Complete}
 	}
@@ -314,9 +317,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case r.exceedsPointsWithoutKept():
 		return nil, request.TooManyPoints(r.tenant.Settings.MaxQueryPoints)
 	case resharded:
-		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-		defer cancel()
-		if _, err := r.cfg.Catalog.Resharded(ctx, r.tenant); err == nil {
+		if r.learnsOfResharding(ctx) {
 			return nil, errResharded
 		}
 		r.coverage.Complete = false

@@ -27,6 +27,8 @@ const (
 	ConflictingSenders
 	// RepeatedDeltas says that deltas were taken for retries, although no request is known to have failed.
 	RepeatedDeltas
+	// DoubledDeltas, from cluster version 12, says that equal deltas of one request were added up, although one may be a retry.
+	DoubledDeltas
 )
 
 // A Rejection says that some of a tenant's points may have been turned away for good, so that they are lost.
@@ -121,6 +123,10 @@ func (r Rejection) Warning() string {
 	if r.Why()&RepeatedDeltas != 0 {
 		texts = append(texts, fmt.Sprintf("counts of %s may be too low %s, because equal deltas of one time were taken for retries; "+
 			"if they are of several senders, give each a label of its own", r.metrics(), span))
+	}
+	if r.Why()&DoubledDeltas != 0 {
+		texts = append(texts, fmt.Sprintf("counts of %s may be too high %s, because one request had equal resources, which may be an export and its retry; "+
+			"give each sender an attribute of its own, or set ignore_host: true in the Collector's statsd receiver", r.metrics(), span))
 	}
 	return "rejected: " + strings.Join(texts, ". Also, ")
 }

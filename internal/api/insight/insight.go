@@ -46,6 +46,7 @@ const (
 type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)
 	Generation(id string) uint64
+	Confirm(ctx context.Context) bool
 }
 
 // Config connects a Tracker to its node.
@@ -142,7 +143,11 @@ var errStopped = fmt.Errorf("%w: it was stopped by DELETE /api/v1/status/active_
 func (t *Tracker) track(
 	ctx context.Context, id, expr string, q *running, run func(context.Context) (*query.Answer, error),
 ) (answer *query.Answer, err error) {
-	if err := t.checkBlocked(id, expr); err != nil {
+	// This node may have missed the lifting of the block.
+	if err = t.checkBlocked(id, expr); err != nil && t.cfg.Catalog.Confirm(ctx) {
+		err = t.checkBlocked(id, expr)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The context must outlast the query, since it holds the answer's memory. It ends with the request's.

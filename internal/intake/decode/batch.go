@@ -152,6 +152,8 @@ type findings struct {
 	HasVariants bool
 	// Merged, unless nil, covers the series that were left out because name translation made them another of the request.
 	Merged *tenant.Rejection
+	// Doubled, unless nil, covers the deltas of resources that the request has twice, and that may be an export and its retry.
+	Doubled *tenant.Rejection
 	// NamesSDK says that a resource has the attribute by which an OpenTelemetry SDK names itself.
 	NamesSDK bool
 

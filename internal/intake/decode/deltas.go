@@ -8,18 +8,23 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/tally"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // resourceMetricsOnce skips a message that repeats an earlier one to the byte, if it is the export of one process. That
 // is an export and its retry, which a Collector has put into one batch. Other messages may well be alike, as those are
-// that a Collector makes for two clients of StatsD, and their deltas add up.
+// that a Collector makes for two clients of StatsD. Their deltas add up, and answers warn that they may be a retry's.
 func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
-	if len(d.exports) > 0 && d.exports[xxh3.Hash128(message)] {
-		return nil
+	var isOfOneProcess bool
+	if len(d.exports) > 0 {
+		if isOfOneProcess, d.isRepeat = d.exports[xxh3.Hash128(message)]; isOfOneProcess {
+			return nil
+		}
 	}
-	if err := d.resourceMetrics(message); err != nil || !d.hasDeltas || !d.resource.namesOneProcess() {
+	if err := d.resourceMetrics(message); err != nil || !d.hasDeltas {
 		return err
 	}
 	const bytesPerExport = 48
@@ -29,7 +34,7 @@ func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 	if d.exports == nil {
 		d.exports = map[xxh3.Uint128]bool{}
 	}
-	d.exports[xxh3.Hash128(message)] = true
+	d.exports[xxh3.Hash128(message)] = d.resource.namesOneProcess()
 	return nil
 }
 
@@ -66,13 +71,22 @@ func (d *otlpDecoder) end() {
 	d.noteInfoTime()
 	switch {
 	case d.isMerged(b.open.pairs, 0):
-		b.noteMerged(d.suffixed, d.t)
+		// The series' other spelling is stored, but the next request may have the two in another order.
+		b.noteDoubt(&b.Merged, tenant.ConflictingSenders, d.suffixed, d.t-variant.Window.Milliseconds(), d.t)
 		b.Drop("otlp_translation_strategy gives it the name and labels of another series, which was sent with other names or another unit; rename one of them")
 		b.BreaksSettings = true
 	case d.delta:
+		d.noteRepeat()
 		b.endDelta(d.origin)
 	default:
 		b.End()
+	}
+}
+
+// noteRepeat follows each delta.
+func (d *otlpDecoder) noteRepeat() {
+	if d.isRepeat {
+		d.b.noteDoubt(&d.b.Doubled, tenant.DoubledDeltas, d.suffixed, d.t, d.t)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/otlptranslator"
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/intake/variant"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -174,15 +173,15 @@ func (d *otlpDecoder) isMerged(own []pair, shared uint64) bool {
 	return seen && first != spelling
 }
 
-// noteMerged widens b.Merged. The series' other spelling is stored, but the next request may have the two in another order.
-func (b *Builder) noteMerged(metric []byte, t int64) {
+// noteDoubt widens one of b's rejections, so that it covers a metric until the time of a point.
+func (b *Builder) noteDoubt(noted **tenant.Rejection, cause tenant.Causes, metric []byte, from, t int64) {
 	if !b.rules.allows(t) {
 		return
 	}
-	r := tenant.Rejection{Causes: tenant.ConflictingSenders, From: t - variant.Window.Milliseconds(), Until: t, Metrics: []string{string(metric)}}
-	if b.Merged == nil {
-		b.Merged = &r
-	} else if !b.Merged.Covers(r) {
-		*b.Merged = b.Merged.Union(r)
+	r := tenant.Rejection{Causes: cause, From: from, Until: t, Metrics: []string{string(metric)}}
+	if *noted == nil {
+		*noted = &r
+	} else if !(*noted).Covers(r) {
+		**noted = (*noted).Union(r)
 	}
 }

@@ -29,6 +29,7 @@ func (d *otlpDecoder) plainFloat(suffix string, label []byte, bound, v float64) 
 	}
 	d.noteInfoTime()
 	if d.delta {
+		d.noteRepeat()
 		b.deltas = append(b.deltas, pendingDelta{len(b.Series) - 1, d.origin})
 	}
 	b.cut()

@@ -64,14 +64,41 @@ func Endings(stored []model.Series, periods []Period, stamped map[string]bool, m
 	return endings
 }
 
-func byTwins(stored []model.Series, periods []Period) map[string][]*series {
+// Successors reports which of a host's new series replace a stored one. None is replaced twice.
+func Successors(stored []model.Series, periods []Period, fresh []model.Labels) []bool {
+	twins, ofHost := byTwins(stored, periods), tagsIn(periods)
+	replaces := make([]bool, len(fresh))
+	for i, l := range fresh {
+		own := withoutTags(TagsOf(l), ofHost)
+		if former := twins[own]; len(former) > 0 {
+			twins[own], replaces[i] = former[1:], true
+		}
+	}
+	return replaces
+}
+
+func withoutTags(tags []Tag, ofHost map[Tag]bool) string {
+	var own model.Labels
+	for _, tag := range tags {
+		if !ofHost[tag] {
+			own = model.AppendLabel(own, tag.Key, tag.Value)
+		}
+	}
+	return string(own)
+}
+
+func tagsIn(periods []Period) map[Tag]bool {
 	ofHost := map[Tag]bool{}
 	for _, p := range periods {
 		for _, tag := range p.Tags {
 			ofHost[tag] = true
 		}
 	}
-	twins := map[string][]*series{}
+	return ofHost
+}
+
+func byTwins(stored []model.Series, periods []Period) map[string][]*series {
+	twins, ofHost := map[string][]*series{}, tagsIn(periods)
 	for _, found := range stored {
 		s := &series{labels: found.Labels, tags: TagsOf(found.Labels)}
 		for _, p := range found.Points {
@@ -81,13 +108,8 @@ func byTwins(stored []model.Series, periods []Period) map[string][]*series {
 				s.values = append(s.values, p.T)
 			}
 		}
-		var own model.Labels
-		for _, tag := range s.tags {
-			if !ofHost[tag] {
-				own = model.AppendLabel(own, tag.Key, tag.Value)
-			}
-		}
-		twins[string(own)] = append(twins[string(own)], s)
+		own := withoutTags(s.tags, ofHost)
+		twins[own] = append(twins[own], s)
 	}
 	return twins
 }

@@ -239,6 +239,14 @@ func (c cache) Confirm(ctx context.Context) bool {
 	return c.Sync(ctx) == nil
 }
 
+// ConfirmForAnswer knows at once that the catalog has been lost, and otherwise waits.
+func (c cache) ConfirmForAnswer(ctx context.Context) bool {
+	c.cluster.mu.Lock()
+	isLost := c.cluster.catalogDown && !c.cluster.catalogElects
+	c.cluster.mu.Unlock()
+	return (isLost && c.Confirm(ctx)) || (!isLost && c.Sync(ctx) == nil)
+}
+
 // Version is 1 if the node has the retentions, restored losses and keys of tags of all the tenants that it knows, and otherwise 0.
 func (c cache) Version() uint64 {
 	c.cluster.mu.Lock()

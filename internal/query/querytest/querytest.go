@@ -57,14 +57,14 @@ type Cluster struct {
 	t     testing.TB
 	cfg   Config
 
-	mu          sync.Mutex
-	changed     chan struct{}
-	tenants     map[string]*tenant.Tenant
-	fences      map[string]tenant.Span
-	logs        map[model.Partition][]entry
-	outlooks    map[model.Partition]watermark.Outlook
-	recoveries  map[model.Partition]int64
-	catalogDown bool
+	mu                         sync.Mutex
+	changed                    chan struct{}
+	tenants                    map[string]*tenant.Tenant
+	fences                     map[string]tenant.Span
+	logs                       map[model.Partition][]entry
+	outlooks                   map[model.Partition]watermark.Outlook
+	recoveries                 map[model.Partition]int64
+	catalogDown, catalogElects bool
 }
 
 // An entry is what each replica does to its shard.
@@ -199,6 +199,12 @@ func (c *Cluster) Recover(p model.Partition, at int64) {
 
 // LoseCatalog makes every sync wait in vain.
 func (c *Cluster) LoseCatalog() { c.change(func() { c.catalogDown = true }) }
+
+// ElectCatalog makes every sync wait until the catalog has a leader again.
+func (c *Cluster) ElectCatalog(takes time.Duration) {
+	c.change(func() { c.catalogDown, c.catalogElects = true, true })
+	time.AfterFunc(takes, func() { c.change(func() { c.catalogDown, c.catalogElects = false, false }) })
+}
 
 // Write commits the series, of which it needs the labels and not the IDs.
 func (c *Cluster) Write(id string, batch ...model.Series) { c.WriteFrom(shard.Origin{}, id, batch...) }
