@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -23,7 +24,7 @@ type storedReader struct {
 
 func (r storedReader) StoredTimes(ctx context.Context, id string, matchers []*labels.Matcher, minT, maxT int64) (found []model.Series, _ error) {
 	t, _ := r.cluster.Tenant(id)
-	set, err := r.cluster.nodes[2].store.Select(ctx, shard.Selection{Tenant: id, Partitions: t.Layout.Partitions(), Matchers: matchers, MinT: minT, MaxT: maxT})
+	set, err := r.cluster.nodes[2].store.Select(ctx, shard.Selection{Tenant: id, Partitions: t.Layout.Partitions(), Matchers: matchers, MinT: minT, MaxT: maxT}, budget.Unlimited{})
 	if err != nil {
 		return nil, err
 	}
