@@ -41,18 +41,31 @@ The oracle of Datadog's Agents in `test/cluster` then showed that an Agent which
 
 We had taken it for granted that a verdict costs nothing, and made the judge eager. It did cost something wherever a half could not be had or was not understood: [before finalizing](bugs/g228-before-finalizing-a-stray-sample-cost-five-minutes.md), [at a limit](bugs/g221-a-stray-sample-shut-out-a-running-series.md), [in an export](bugs/g226-one-stray-sample-stopped-an-export.md) and [in a rule's rate](bugs/g222-a-rule-saw-half-the-rate-of-a-survivor.md). The oracle ran only at version 12 and without limits, and had no writers [on one clock](bugs/g220-two-writers-on-one-clock-mixed.md).
 
+## Writers on one clock
+
+Of two values for one millisecond the second gets 400. So two writers with the same timestamps each have holes wherever the other came first.
+
+| Option | Result |
+|---|---|
+| Read them as a pair, whose halves fill each other's holes | Seven switches in the raw samples of eight minutes |
+| Store both values, each in its writer's half | The holder would be whole, and reads would need no change. But two values for one series and millisecond would both get 2xx, which the guarantees rule out |
+| Put off the other writer with 503 until the holder's value has come | It stalls that writer's other series and the watermark, in order to refuse it |
+| Always read the holder, until it has been silent for five minutes | After a stray sample, rules would be blind to the running sender for that long |
+| Read the most preferred writer that runs at the range's end | Chosen. No switch, and rates within 2% in eight random histories |
+
+A rate reaches back over a hole at its start, or PromQL would take that for the series' beginning, and halve it. A writer that has only just been set apart is joined to the points before it, which may be its own.
+
 ## What it costs
 
 - One more series for each second writer, and a selection that has one is read as pairs are: without a rule's kept windows or the cache of results.
 - A series whose variant is its last one costs a comparison, as before. Its first write to a new leader costs one more lookup. Neither was timed.
 - A batch with a second writer is proposed alone, as it was when it lost points. The shard is read only for points that are older than the last twelve.
 - Remote read has no room for a mark, so it gets 422 for such a range unless it names a sender.
-- A contest takes up to 1,536 bytes, for 1,024.
+- A contest takes up to 1,536 bytes, for 1,024. That of a series which has ended stays for 45 minutes, unless its room is needed.
 
 ## What is left
 
-- The first switch, and turns over five minutes apart: [E508](bugs/e508-two-senders-still-mix-in-one-series.md).
-- A resharding [mixes one switch again](bugs/g224-a-resharding-mixes-two-writers-again.md).
-- A failover within five minutes of a takeover sends the new holder apart for five more.
+- The first switch, and very slow turns: [E508](bugs/e508-two-senders-still-mix-in-one-series.md).
+- A failover within five minutes of a takeover, or a resharding within twenty, sends the new holder apart for five more.
 - After a failover, the holder's second value for a millisecond that lies in another half is stored, unless that half's writer has been heard since. Answers are marked.
 - The buckets of two writers' histograms are judged one by one, so they may have different holders.

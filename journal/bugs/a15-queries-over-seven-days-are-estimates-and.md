@@ -10,7 +10,7 @@ Cause: Unmarked answers
 
 ## Known issue
 
-Listings may name series with no sample in the range, as in Prometheus.
+Lists of label names and values may include a series that has samples on both sides of the range and none in it, as in Prometheus. `/api/v1/series` is exact.
 
 ## How it showed
 
@@ -39,6 +39,8 @@ There are no two histories here: reading a point of each series would give an ex
 
 ## A way to fix it
 
-An outside review of f5a61808 overturned that verdict. What follows is not built.
+An outside review of f5a61808 overturned that verdict.
 
-The verdict itself admits that there are no two histories. `/api/v1/series` could read a sample of each series whose chunk only straddles the range, as the promise Q6 demands. Listings of narrow ranges in the past would be slower. The lists of labels may stay as they are.
+The verdict itself admits that there are no two histories. The review would have `/api/v1/series` read a sample of each series, and let the lists of labels stay. It turned out that `/api/v1/series` already does, which `TestAListOfSeriesHasOnlyThoseWithAPointInItsRange` now shows. This page and the manual had been wrong about it.
+
+So only the lists of labels are left. They go by the indexes, and [leave most series alone](../label-listings.md). An exact one would have to select every series of the range and read a chunk for each value, from the bucket if the range is old.

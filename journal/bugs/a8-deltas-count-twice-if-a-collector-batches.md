@@ -6,11 +6,11 @@ Harm: Wrong answers
 
 Cause: Samples on their way in
 
-**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). A review of the documents of 1a1dfa2e found it among our limits.
+**This bug is open in part.** The count has no fix, but [answers now warn](#the-warning). A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
-A Collector that batches another Collector's export with its retry has the deltas counted twice. Batch deltas only in the first Collector that they pass.
+A Collector that batches another Collector's export with its retry has the deltas counted twice, with a warning. Batch deltas only in the first Collector that they pass.
 
 ## Two histories
 
@@ -37,8 +37,8 @@ Second reader, 2027-01-10. **The verdict stands.** The request is all that arriv
 
 Where a resource names one process, it counts once, now also by `host.id` or `container.id` ([T1427](t1427-a-pid-with-a-host-id-counted-twice.md)).
 
-## A way to fix it
+## The warning
 
-An outside review of f5a61808 overturned that verdict in part. What follows is not built.
+An outside review of f5a61808 overturned that verdict in part. The argument holds for the count. But the node sees the doubt: one resource twice, to the byte. From cluster version 12 it warns the sender, and the answers and rules that read those metrics, as it does for [Y9](y9-deltas-of-one-series.md). `TestEqualResourcesOfOneRequestAddUpAndAnswersWarn` in `internal/intake` shows it.
 
-The argument holds for the count, which would stay wrong. But the node sees the doubt: one resource twice, to the byte. It could give the warning that [Y9](y9-deltas-of-one-series.md) has. With the manual's `ignore_host`, StatsD sends no such request, so only a StatsD receiver without that setting would have a standing warning.
+A StatsD receiver without the manual's `ignore_host` has a standing warning for that. Each resource with deltas is now hashed, which only those of one process were.

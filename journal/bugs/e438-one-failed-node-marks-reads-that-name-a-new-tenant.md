@@ -2,12 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-**This bug is open.**
-
-## Known issue
-
-One paused node briefly marks reads that name a tenant without samples. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -28,3 +22,11 @@ A run of the storage checker met the same for a single tenant that had just been
 ## The same mistake elsewhere
 
 By reading, a node that has yet to learn of a tenant which was just created does the same, and so does `read.scan` after a resharding. Ask a majority of the catalog's replicas, as reads of partitions do, or wait out one election.
+
+## The fix
+
+A read that must ask the catalog now waits out an election, as the rules' API already did, both for an unknown tenant and after a resharding. It still gives up within a second once the catalog is known to have no majority. The first such read of a real outage can take up to six seconds.
+
+## The test
+
+`TestAnElectionOfTheCatalogMarksNoAnswer` in `internal/query`.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: False pages
-
-Cause: Samples on their way in
-
-**This bug is open in part.**
-
-## Known issue
-
-A node that has missed a change of settings drops the exemplars of a request that has no samples, if `exemplar_bytes` has been raised. It also refuses queries by limits that have been lifted. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -42,8 +32,8 @@ From reading. `boundBy` (`internal/api/adminapi/tenants.go`) binds only the late
 
 From cluster version 12, a batch's stamp has a hash of every setting that names series, and of `exemplar_bytes`, where it had one of `ha_replica_label`. A change of any of them is done only once the tenant's partitions have it, and their leaders then answer 503 to an intake that has not. `TestAnIntakeThatHasMissedAChangeOfNamingStoresNothingByTheOldOne` in `internal/intake` shows it.
 
-Having the intake confirm its settings before it leaves out an exemplar would stop such a tenant's writes whenever the catalog is down.
+A request with exemplars and no samples reaches no leader that could check it, so it now sends one an empty batch first. That costs it a commit. Having the intake confirm its settings instead would stop such a tenant's writes whenever the catalog is down. The test is `TestExemplarsAloneAreNotDroppedByALimitThatHasBeenRaised`.
 
-## What is left
+A query that meets a limit or a block asks the catalog once, and runs again if its tenant has changed. Without a catalog the refusal stands. The tests are `TestNoQueryIsRefusedByALimitThatHasBeenLifted` in `internal/query` and `TestNoQueryMeetsABlockThatHasBeenLifted` in `internal/api/insight`.
 
-A request without samples reaches no leader that could check it. Limits on queries, `confirm_seconds` and `patience_seconds` are not bound to anything.
+`confirm_seconds` and `patience_seconds` are bound as the lateness is.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Samples on their way in
-
-**This bug is open in part.**
-
-## Known issue
-
-A request that is retried over ten minutes after a change of a setting that names series, and was first stored before it, is stored twice. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -39,6 +29,4 @@ While a renaming is under way, a request with points from before it, or from its
 
 Naming each point by the settings of its own time lost on paper: whoever changes a setting and then sends older samples would get the former names.
 
-## What is left
-
-The catalog keeps a former naming for ten minutes.
+That first held for ten minutes after the change. It now goes by the request's own times, however late it comes, and from cluster version 12 the catalog keeps a tenant's last six namings for good. So a backlog ends its former series too. A live write of samples from before a renaming is therefore always decoded twice, and costs a read if its names differ. `TestASenderThatIsAwayAcrossAChangeOfNamingCountsOnce` in `internal/intake` shows it.

@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Lost data
-
-Cause: Samples on their way in
-
-**This bug is open.**
-
-## Known issue
-
-A change of a Datadog host's stored tags renames its series, which then count twice for 20 minutes. A budget, a cap or `max_series` that is over half full can refuse them. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -43,6 +33,4 @@ The former series are also ended if other series of the request get 503, so no s
 
 The two readings are paired by position. If a naming changes the number of a request's series, a series may be paired with a neighbour. That matters only in a request that mixes running series with new ones, beyond the doubled limit.
 
-## What is left
-
-A host's former tags are not in its request, so its series would have to be read before they are judged. That has not been tried.
+A host's former tags are not in its request. So once a limit has refused series of a host whose stamps have changed within ten minutes, the intake reads that host's stored series, and lets each one be replaced by a series that differs only in the host's tags. That costs one more read, and only at a limit. The limits are not doubled for it, so the former series take room for 20 minutes, as a replaced pod's do. `TestNoLimitRefusesTheSeriesThatAHostsNewTagsHaveRenamed` in `test/cluster` shows it.

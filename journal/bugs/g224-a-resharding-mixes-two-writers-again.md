@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Wrong answers
-
-Cause: Samples on their way in
-
-**This bug is open.**
-
-## Known issue
-
-If a series that has two senders moves in a resharding, their first switch is mixed again, so a rate spikes once. Answers and rules warn with `rejected:`.
-
 ## How it showed
 
 An outside test of b448b4f7 found it, and f5a61808 has it too. Two counters near 1,000,000 and near 0 had been stored apart. After `partitions=8`, the series itself had 1000023, 23 and 1000024, and its increase was 1,046,304 for 40.
@@ -20,6 +10,12 @@ An outside test of b448b4f7 found it, and f5a61808 has it too. Two counters near
 
 To its new partition the series is new, and a leader looks for a half only in its own shard.
 
-## What was considered
+## The fix
 
-A moved series could start out split, but whichever writer came first would hold it, which is the wrong one half of the time. The new leader must be told the holder by the former one. That has not been built. `TestWritersStayApartThroughAResharding` in `internal/intake` is marked as expected to fail.
+For five minutes after a series has moved, the intake asks its former partition whether the request's writer has a half there. If so it sets a bit in the writer's variant, which the new leader takes for a live half of its own. It asks only for metrics that the catalog has noted to have several writers, so other tenants pay nothing. If that partition does not answer, the request gets 503.
+
+Starting every moved series out split would have given it to whichever writer came first, which is the wrong one half of the time. Reading the half by a query needs the replica label, which may be turned off.
+
+## The test
+
+`TestWritersStayApartThroughAResharding` in `internal/intake`.
