@@ -20,4 +20,4 @@ A range now keeps to one writer: the most preferred that is running at its end. 
 
 ## The tests
 
-`TestWritersWithTheSameTimesSettleOnOne` in `internal/intake`, and `TestARangeDoesNotAlternateBetweenWritersThatShareAClock` in `internal/query`.
+`TestWritersWithTheSameTimesSettleOnOne` in `internal/intake`, `TestARangeDoesNotAlternateBetweenWritersThatShareAClock` in `internal/query`, and `TestAQueryKeepsToOneOfTwoWritersWithTheSameTimes` in `test/cluster`.

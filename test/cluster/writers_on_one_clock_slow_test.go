@@ -11,15 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAQueryKeepsToOneOfTwoWritersWithTheSameTimes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "G220", "the answer changes between the writers") {
-		return
-	}
 	base, began := start(t, 1).Nodes[0].URL, time.Now().Add(-15*time.Minute).Truncate(10*time.Second).UnixMilli()
 	for k := range int64(85) {
 		at := began + k*10_000
