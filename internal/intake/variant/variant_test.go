@@ -67,10 +67,16 @@ func TestAFleetsRestartNeitherOverfillsTheJudgeNorUndoesAVerdict(t *testing.T) {
 func TestASeriesCostsNothingAgainOnceItsRivalHasGone(t *testing.T) {
 	b := newBench(10)
 	b.split(t, 0)
-	require.True(t, b.write(0, 1, 310, 1))
+	for second := int64(10); second <= 320; second += 10 {
+		require.True(t, b.write(0, 1, second, 1))
+	}
 	require.Empty(t, b.contests)
 	require.Equal(t, New(Gauge, &Parts{Resource: 1}).ID(), b.kept[0])
-	require.True(t, b.write(0, 0, 320, 1), "a rollback")
+	require.True(t, b.write(0, 0, 330, 1), "a rollback")
+
+	b.split(t, 1)
+	require.True(t, b.write(1, 1, 10+longestPause/1000, 1))
+	require.NotContains(t, b.contests, Key{Series: model.SeriesID{Lo: 1}}, "its holder has been silent")
 }
 
 func TestAWriterThatIsApartEndsOnlyItsOwnHalf(t *testing.T) {
