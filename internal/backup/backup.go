@@ -43,6 +43,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -94,6 +95,8 @@ type Archive struct {
 	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`
 	// RecoveredAt is, in a backup of one tenant, the time of the partition's latest recovery.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
+	// Source is, in a backup of one tenant, what the partition shows of its senders.
+	Source tenant.SourceState `json:"source,omitzero"`
 }
 
 // baseName is the name of a partition's file, without its extension.

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 var errDamaged = errors.New("it is damaged: its checksum is not the manifest's")
@@ -47,8 +48,9 @@ type tempReplica struct {
 	deletions []*shard.Deletion
 	// recoveredAt is the time of the partition's latest recovery, or 0.
 	recoveredAt int64
-	// timeline is empty unless the replica is from an archive.
-	timeline timeline.Timeline
+	// timeline is empty, and watermark nil, unless the replica is from an archive.
+	timeline  timeline.Timeline
+	watermark *watermark.State
 }
 
 // newTempReplica has fill put a replica's files into a temporary folder, and open it.
@@ -88,6 +90,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 		r.dashboards = machine.(*partition.Replica).Dashboards()
 		r.recoveredAt = machine.(*partition.Replica).RecoveredAt()
 		r.timeline = machine.(*partition.Replica).Shard().Timeline()
+		r.watermark = machine.(*partition.Replica).Watermark()
 		r.lost = machine.(*partition.Replica).Shard().SkipRemoteBlocks()
 		return machine.Close, nil
 	})
@@ -97,6 +100,14 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 func (r *tempReplica) Close() {
 	r.close()
 	_ = os.RemoveAll(r.folder) // The system clears its temporary folder in the end.
+}
+
+func (r *tempReplica) sourceOf(t *tenant.Tenant) (s tenant.SourceState) {
+	if r.watermark != nil {
+		s.Through = r.watermark.Mark(t)
+		s.Sites, _ = r.watermark.Sites(t.ID)
+	}
+	return s
 }
 
 func (r *tempReplica) lostOf(t *tenant.Tenant) []shard.LostBlock {

@@ -100,6 +100,8 @@ type restore struct {
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
 	recoveredAt map[string]int64
+	// sources has what the partitions show of each tenant's senders.
+	sources map[string]tenant.SourceState
 	// lacksPoints has the tenants of which a replica could not be sent whole.
 	lacksPoints map[string]bool
 }
@@ -208,7 +210,7 @@ func (r *restore) plan() (err error) {
 	r.baselines = map[string]catalog.Sums{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
-	r.reaches = map[string]reach{}
+	r.reaches, r.sources = map[string]reach{}, map[string]tenant.SourceState{}
 	r.points, r.tooOld = map[string]int64{}, map[string]int64{}
 	r.recoveredAt, r.lacksPoints = map[string]int64{}, map[string]bool{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
@@ -359,6 +361,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	a := r.Archives[p]
 	if r.Tenant != "" {
 		r.noteRecovery(users, a.RecoveredAt)
+		r.noteSource(r.Tenant, a.Source)
 		for _, name := range a.Lost {
 			r.noteLacking(users...)
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
@@ -392,6 +395,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if !r.isDue(t) {
 			continue
 		}
+		r.noteSource(t.ID, replica.sourceOf(t))
 		for _, b := range replica.lostOf(t) {
 			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",
 				t.ID, formatMillis(b.MinT), formatMillis(b.MaxT), b.Name, replica.partition)

@@ -49,6 +49,8 @@ func (r *restore) finishDue(ctx context.Context) error {
 	// The points may have taken hours, in which people have gone on editing.
 	if err := r.readTarget(ctx); err != nil {
 		return err
+	} else if err := r.describeSources(ctx); err != nil {
+		return err
 	}
 	return r.eachTenant(ctx, func(ctx context.Context, t *tenant.Tenant) error {
 		if !r.isDue(t) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // sendersAtOnce bounds the tenants, tokens or revocations in one change of the catalog.
@@ -20,11 +21,11 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	isRestored := map[string]bool{"": r.withTemplate}
 	for _, t := range r.tenants {
 		isRestored[t.ID] = true
-		if !r.lineages[t.ID].isSame && len(r.here.RuleGroups[t.ID]) == 0 && len(r.Catalog.RuleGroups[t.ID]) > 0 {
+		if r.awaitsSenders(t.ID) {
 			awaited = append(awaited, t.ID)
 		}
 		// A cluster knows its own losses, and restoreMark has marked all that comes from a bucket.
-		if !r.isSameCluster() && r.unsealedUntil == 0 && !r.here.Versions.Current.WritesV11() {
+		if r.marksGap() && r.unsealedUntil == 0 {
 			marked = append(marked, t.ID)
 		}
 	}
@@ -35,6 +36,9 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	}
 	for some := range slices.Chunk(marked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Mark: some, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
+	}
+	if r.marksGap() && !r.namesTenants() {
+		changes = append(changes, catalog.AdoptSenders{MarkOthers: true, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(revoked, sendersAtOnce) {
 		changes = append(changes, catalog.AdoptSenders{Revoked: some})
@@ -48,6 +52,42 @@ func (r *restore) admitSenders(ctx context.Context) error {
 	if r.here.AwaitsSettings {
 		changes = append(changes, catalog.AdoptSenders{Open: true})
 	}
+	return r.adopt(ctx, changes)
+}
+
+func (r *restore) awaitsSenders(id string) bool {
+	return !r.lineages[id].isSame && len(r.here.RuleGroups[id]) == 0 && len(r.Catalog.RuleGroups[id]) > 0
+}
+
+func (r *restore) marksGap() bool { return !r.isSameCluster() && !r.here.Versions.Current.WritesV11() }
+
+// noteSource takes what one partition shows of a tenant's senders.
+func (r *restore) noteSource(id string, shown tenant.SourceState) {
+	r.note(func() { r.sources[id] = r.sources[id].With(shown) })
+}
+
+// describeSources tells the cluster that, for the tenants of this round. It must precede their rules.
+func (r *restore) describeSources(ctx context.Context) error {
+	var changes []catalog.AdoptSenders
+	for some := range slices.Chunk(r.dueOf(r.tenants), sendersAtOnce) {
+		sources := map[string]tenant.SourceState{}
+		for _, t := range some {
+			source := r.sources[t.ID]
+			if source.Sites < 2 || !r.awaitsSenders(t.ID) {
+				source.Sites = 0
+			}
+			if source != (tenant.SourceState{}) {
+				sources[t.ID] = source
+			}
+		}
+		if r.marksGap() && len(sources) > 0 {
+			changes = append(changes, catalog.AdoptSenders{Sources: sources, MissingFrom: r.Began.UnixMilli()})
+		}
+	}
+	return r.adopt(ctx, changes)
+}
+
+func (r *restore) adopt(ctx context.Context, changes []catalog.AdoptSenders) error {
 	for _, change := range changes {
 		body, err := json.Marshal(change)
 		if err == nil {

@@ -78,7 +78,7 @@ func copyExtract(ctx context.Context, from source, p model.Partition, tag string
 	<-written
 	stored.Tag = tag
 	stored.Dashboards = dashboards
-	stored.RecoveredAt = replica.recoveredAt
+	stored.RecoveredAt, stored.Source = replica.recoveredAt, replica.sourceOf(t)
 	for _, b := range replica.lostOf(t) {
 		stored.Lost = append(stored.Lost, b.Name)
 	}

@@ -57,7 +57,10 @@ func CheckEntry(entry []byte) (err error) {
 		in.Uvarint()
 	case kindBlocks:
 		_, err = block.DecodeList(in.Rest())
-	case kindDeleteSeries, kindRepeatedDeletion:
+	case kindDeleteSeries, kindRepeatedDeletion, kindInheritedDeletion:
+		if kind == kindInheritedDeletion {
+			in.Uvarint()
+		}
 		_, err = shard.DecodeDeletion(in.Rest())
 	case kindDeleteTenant:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.DeleteTenantEntry))

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
@@ -24,6 +25,11 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 // DeleteSeriesIf is DeleteSeries for a deletion that takes no point which was written after check was called, and nothing
 // if that fails. Some of the tenant's writes wait for check, so it must be brief. It may be nil.
 func (r *Replica) DeleteSeriesIf(ctx context.Context, d shard.Deletion, check func(context.Context) error) error {
+	return r.deleteSeries(ctx, d, check, 0)
+}
+
+// deleteSeries takes a term for DeleteInherited, and otherwise 0.
+func (r *Replica) deleteSeries(ctx context.Context, d shard.Deletion, check func(context.Context) error, gapTerm uint64) error {
 	if err := r.leads(); err != nil {
 		return err
 	}
@@ -59,18 +65,25 @@ func (r *Replica) DeleteSeriesIf(ctx context.Context, d shard.Deletion, check fu
 			return err
 		}
 	}
-	if err := r.deleteExemplars(ctx, admit, &d); err != nil {
+	body := d.Encode()
+	entry := newEntry(kindDeleteSeries, len(body))
+	if gapTerm != 0 {
+		// No exemplar is copied, so all that the tenant has were written here.
+		entry = binary.AppendUvarint(newEntry(kindInheritedDeletion, binary.MaxVarintLen64+len(body)), gapTerm)
+	} else if err := r.deleteExemplars(ctx, admit, &d); err != nil {
 		return err
 	}
-	body := d.Encode()
 	asking, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	done, err := r.beginInOrder(asking, admit, append(newEntry(kindDeleteSeries, len(body)), body...))
+	done, err := r.beginInOrder(asking, admit, append(entry, body...))
 	if err != nil {
 		return err
 	}
 	// The next deletion must see this one's tombstone, so the wait outlasts the caller. The log ends it in any case.
-	_, err = done.await(context.WithoutCancel(ctx))
+	result, err := done.await(context.WithoutCancel(ctx))
+	if result == (writtenInGap{}) {
+		return ErrWrittenInGap
+	}
 	return err
 }
 

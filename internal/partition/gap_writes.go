@@ -1,16 +1,41 @@
 package partition
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // A tenant that has been promoted may later repeat a deletion that the old cluster had made before. That must spare every point which
 // this cluster has acknowledged meanwhile, and only the log knows how far back those reach.
+
+// ErrWrittenInGap refuses an inherited deletion.
+var ErrWrittenInGap = errors.New("points of its time have been written here since the promotion")
+
+// writtenInGap is the result of an entry that has been refused for that reason.
+type writtenInGap struct{}
+
+// DeleteInherited is DeleteSeries for a deletion of the old cluster's, given the tenant.Tenant.GapTerm. It deletes nothing, and returns
+// ErrWrittenInGap, if it reaches OldestWrittenInGap as the log applies it. It needs cluster version 12.
+func (r *Replica) DeleteInherited(ctx context.Context, d shard.Deletion, gapTerm uint64) error {
+	return r.deleteSeries(ctx, d, nil, gapTerm)
+}
+
+func (r *Replica) applyInheritedDeletion(term uint64, body []byte) (any, error) {
+	d, err := shard.DecodeDeletion(body)
+	if err != nil {
+		return nil, err
+	} else if r.OldestWrittenInGap(d.Tenant, term) <= d.MaxT {
+		return writtenInGap{}, nil
+	}
+	return nil, r.applyDeleteSeries(body)
+}
 
 // OldestWrittenInGap returns the oldest timestamp in the batches that were stamped with a tenant.Tenant.GapTerm, or math.MaxInt64.
 func (r *Replica) OldestWrittenInGap(id string, term uint64) int64 {

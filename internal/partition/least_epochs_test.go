@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -59,4 +60,30 @@ func TestALogKnowsHowFarBackAPromotedTenantHasBeenWritten(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 40, s.OldestWrittenInGap("team", 3))
 	require.EqualValues(t, math.MaxInt64, s.OldestWrittenInGap("team", 5))
+}
+
+// E651.
+func TestAnInheritedDeletionTakesNoPointThatWasWrittenInTheGap(t *testing.T) {
+	const term, copiedAt = 3, 30
+	for writtenAt := int64(10); writtenAt <= 60; writtenAt += 10 {
+		s := empty(t)
+		s.tick(1_000_000)
+		s.write(t, point(8, "a", true, copiedAt), append(batch.Stamp{Epoch: 1, Gap: term}.Append(nil), point(8, "a", true, writtenAt)...))
+		d := shard.Deletion{ID: 1, Tenant: "team", MaxT: 40, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "a")}}}
+		err := s.DeleteInherited(t.Context(), d, term)
+
+		set, failure := s.set.store.Select(t.Context(), shard.Selection{Tenant: "team", Partitions: []model.Partition{s.ID()}, MaxT: math.MaxInt64})
+		require.NoError(t, failure)
+		require.Equal(t, 1, set.Len())
+		var left shard.Samples
+		require.NoError(t, set.Read(t.Context(), 0, &left))
+		set.Close()
+		require.Contains(t, left.T, writtenAt)
+		if writtenAt <= d.MaxT {
+			require.ErrorIs(t, err, ErrWrittenInGap)
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, []int64{writtenAt}, left.T)
+		}
+	}
 }

@@ -55,6 +55,7 @@ const (
 	kindEpoch
 	kindWriteInPeriod
 	kindLeastEpochs
+	kindInheritedDeletion
 )
 
 // Replica is one node's copy of a partition.
@@ -270,6 +271,8 @@ func (r *Replica) Apply(index uint64, entry []byte) (result any, err error) {
 		err = r.applyDeleteSeries(in.Rest())
 	case kindRepeatedDeletion:
 		err = r.applyRepeatedDeletion(in.Rest())
+	case kindInheritedDeletion:
+		result, err = r.applyInheritedDeletion(in.Uvarint(), in.Rest())
 	case kindDeleteTenant:
 		err = r.applyDeleteTenant(in.Rest())
 	case kindDashboard:

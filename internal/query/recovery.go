@@ -57,9 +57,15 @@ func (r *read) noteLosses(minT, maxT int64) {
 // noteGapSinceBackup leaves rules alone, which wait for a restored tenant's senders, and then hold their alerts for the gap.
 func (r *read) noteGapSinceBackup(t *tenant.Tenant, minT, maxT int64) {
 	gap, ok := t.GapSinceBackup()
-	if ok && !r.options.Background && gap.From <= maxT && minT <= gap.To && r.cutoff() <= gap.To && !r.acceptsLoss(gap.At) {
+	if !ok || r.options.Background || minT > gap.To || r.cutoff() > gap.To || r.acceptsLoss(gap.At) {
+		return
+	}
+	if gap.From <= maxT {
 		r.uncopied = cmp.Or(r.uncopied, fmt.Sprintf("incomplete: the tenant was restored, and may lack points that the old cluster took after %s; "+
 			"an administrator ends this mark by setting loss_accepted_until=%d", dateOf(gap.From), gap.At/1000))
+	} else {
+		r.addNotice(fmt.Sprintf("the tenant was restored, and lacks any backfill that the old cluster took after %s; "+
+			"an administrator ends this warning by setting loss_accepted_until=%d", dateOf(t.Awaiting.MissingFrom), gap.At/1000))
 	}
 }
 

@@ -125,7 +125,7 @@ func (o *takeover) inheritDeletions(ctx context.Context, t *tenant.Tenant) (isPa
 	return isPartial, nil
 }
 
-// deleteCopied looks again afterwards, since a backfill may have begun meanwhile.
+// deleteCopied fails if a backfill begins meanwhile, since the logs then refuse it. The next try stops short of that too.
 func (o *takeover) deleteCopied(ctx context.Context, t *tenant.Tenant, d shard.Deletion) (isWhole bool, _ error) {
 	if d.MinT > d.MaxT {
 		return true, nil
@@ -134,13 +134,8 @@ func (o *takeover) deleteCopied(ctx context.Context, t *tenant.Tenant, d shard.D
 	if err != nil || oldest <= d.MinT {
 		return false, err
 	}
-	whole := d.MaxT
-	d.MaxT = min(whole, oldest-1)
-	if err := o.delete(ctx, t, d); err != nil {
-		return false, err
-	}
-	oldest, err = o.cfg.oldestWrittenInGap(ctx, t)
-	return oldest > whole, err
+	isWhole, d.MaxT = oldest > d.MaxT, min(d.MaxT, oldest-1)
+	return isWhole, o.delete(ctx, t, d)
 }
 
 // checkInherited keeps the gap, and so its mark, if something that the old cluster had acknowledged has been left out.

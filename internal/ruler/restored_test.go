@@ -75,6 +75,24 @@ func TestAfterARestoreOnlyTheHostsThatStayAwayPage(t *testing.T) {
 	}
 }
 
+// E504. Host b is a second site, which keeps its points, and returns long after the first.
+func TestAfterARestoreEachSiteIsAwaited(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newRestoredWorld(t, `{alert: Gone, expr: 'absent(up{host="b"})'}`, `{alert: Gone, expr: 'absent(up{host="dead"})'}`,
+			`{alert: Thin, expr: 'count(up) < 2'}`, `{alert: High, expr: 'load > 5'}`)
+		w.send("up{host=\"a\"} 10-900=1\nload{host=\"a\"} 10-900=9\nup{host=\"b\"} 500-900=1")
+		w.runTo(10)
+		w.note(func(a *tenant.Awaiting, now int64) { a.Source.Sites, a.Back = 2, now })
+		heard := w.runTo(500)
+		assert.Contains(t, heard, `High{host="a"} fires`)
+		assert.Regexp(t, silentAlert+`.* fires .*not all of its 2 sites have written`, heard)
+		w.note(func(a *tenant.Awaiting, now int64) { a.AllBack = now })
+		heard += w.runTo(800)
+		assert.Contains(t, heard, `Gone{host="dead"} fires`)
+		assert.NotRegexp(t, `Gone{host="b"}|Thin{`, heard)
+	})
+}
+
 func TestARestoredTenantsAbsencesPageOnceItsSendersAreGivenUp(t *testing.T) {
 	for _, byRelease := range []bool{true, false} {
 		bubble.Test(t, func(t *testing.T) {

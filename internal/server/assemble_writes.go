@@ -32,6 +32,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service, containment int
 		Containment: containment, CatchUp: n.catchUpWith, Guard: n.guard,
 	})
 	n.tasks = append(n.tasks, service.Run)
+	n.tasks = append(n.tasks, n.reportRestoredSites)
 	var accept writeapi.Intake
 	if n.self.Has(catalog.Intake) {
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{

@@ -12,7 +12,11 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
+
+// mostBackAtOnce bounds the tenants in one change of the catalog.
+const mostBackAtOnce = 5000
 
 var errAwaitsSettings = errors.New("the cluster was founded for a restore, and takes no points until that has loaded the tenants' " +
 	"settings; if tidemark init --from has failed, run it again")
@@ -52,14 +56,35 @@ func (in *restoredIntake) Accept(ctx context.Context, r intake.Request) (intake.
 	return written, err
 }
 
+// reportRestoredSites tells the catalog when a tenant whose first partition this node leads has as many sites as its backup had.
+func (n *node) reportRestoredSites(ctx context.Context) error {
+	var lacking []*tenant.Tenant
+	for version := uint64(0); clock.Sleep(ctx, time.Second); {
+		if now := n.catalog.Version(); now != version {
+			version, lacking = now, n.catalog.TenantsWhere(func(t *tenant.Tenant) bool { return t.Awaiting.LacksSites() })
+		}
+		change := catalog.EndAwaiting{AllBack: map[string]int64{}}
+		for _, t := range lacking {
+			if r, ok := n.replicas.Get(t.Layout.First()); ok && r.Status().Leading && len(change.AllBack) < mostBackAtOnce {
+				if sites, latest := r.Watermark().Sites(t.ID); sites >= t.Awaiting.Source.Sites {
+					change.AllBack[t.ID] = latest
+				}
+			}
+		}
+		if len(change.AllBack) > 0 {
+			_ = n.catalog.Apply(ctx, catalog.Change{EndAwaiting: &change}) // The next turn tries again.
+		}
+	}
+	return nil
+}
+
 // report makes one change a second at most, however many tenants return.
 func (in *restoredIntake) report(ctx context.Context) error {
-	const mostAtOnce = 5000
 	for clock.Sleep(ctx, time.Second) {
 		in.mu.Lock()
 		ids := slices.Collect(maps.Keys(in.back))
 		in.mu.Unlock()
-		change := catalog.EndAwaiting{Tenants: ids[:min(len(ids), mostAtOnce)], At: in.clock.Now().UnixMilli()}
+		change := catalog.EndAwaiting{Tenants: ids[:min(len(ids), mostBackAtOnce)], At: in.clock.Now().UnixMilli()}
 		if len(ids) == 0 || in.catalog.Apply(ctx, catalog.Change{EndAwaiting: &change}) != nil {
 			continue
 		}

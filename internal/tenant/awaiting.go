@@ -1,5 +1,7 @@
 package tenant
 
+import "cmp"
+
 // Awaiting follows the senders of a tenant that has been restored into another cluster. That cluster has never heard
 // them, so it cannot tell those that have yet to find it from those that are dead. The times are zero until they happen.
 type Awaiting struct {
@@ -15,18 +17,37 @@ type Awaiting struct {
 	Marked bool `json:"marked,omitempty"`
 	// Promoted says that the tenant was a standby until Since, so that its rules go on from about MissingFrom, with their alerts.
 	Promoted bool `json:"promoted,omitempty"`
+	// Source is kept from cluster version 12. AllBack is when as many of its Sites had been heard here.
+	Source  SourceState `json:"source,omitzero"`
+	AllBack int64       `json:"all_back,omitempty"`
 }
 
+// A SourceState is what a backup shows of a tenant's senders.
+type SourceState struct {
+	// Through is the tenant's watermark, or 0 if that is not known.
+	Through int64 `json:"through,omitempty"`
+	// Sites is as in watermark.State.Sites, if there were several. For one, the first write says that it is back.
+	Sites int `json:"sites,omitempty"`
+}
+
+// With returns what two partitions show together.
+func (s SourceState) With(other SourceState) SourceState {
+	return SourceState{Through: min(cmp.Or(s.Through, other.Through), cmp.Or(other.Through, s.Through)), Sites: max(s.Sites, other.Sites)}
+}
+
+// LacksSites reports whether fewer have been heard than the backup knew.
+func (a Awaiting) LacksSites() bool { return a.Source.Sites > 0 && a.AllBack == 0 }
+
 // AwaitedUntil returns when the wait for a restored tenant's senders ends, or 0 if there has been none. That is a
-// retry horizon after the first of them is back, or else when the tenant's patience runs out.
+// retry horizon after all its sites are back, or else when the tenant's patience runs out. areBack says that the first sender was in time.
 func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
 	a := t.Awaiting
 	if a.Since == 0 {
 		return 0, false
 	}
 	until = a.Since + t.Settings.Patience().Milliseconds()
-	if areBack = a.Back != 0 && a.Back < until && (a.Released == 0 || a.Back < a.Released); areBack {
-		until = a.Back + t.Settings.RetryHorizon().Milliseconds()
+	if areBack = a.Back != 0 && a.Back < until && (a.Released == 0 || a.Back < a.Released); areBack && !a.LacksSites() {
+		until = max(a.Back, min(a.AllBack, until)) + t.Settings.RetryHorizon().Milliseconds()
 	}
 	if a.Released != 0 {
 		until = min(until, a.Released)
@@ -39,8 +60,11 @@ func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
 func (t *Tenant) GapSinceBackup() (_ Loss, exists bool) {
 	a := t.Awaiting
 	to := a.Since + t.Settings.Patience().Milliseconds()
-	if a.Back != 0 {
-		to = a.Back + t.Settings.RetryHorizon().Milliseconds()
+	if lastBack := max(a.Back, a.AllBack) + t.Settings.RetryHorizon().Milliseconds(); a.LacksSites() {
+		to = max(to, lastBack)
+	} else if a.Back != 0 {
+		to = lastBack
 	}
-	return Loss{At: a.Since, From: a.MissingFrom - t.Settings.Lateness().Milliseconds(), To: to}, a.Marked && !a.Promoted
+	from := a.MissingFrom - t.Settings.Lateness().Milliseconds()
+	return Loss{At: a.Since, From: min(from, cmp.Or(a.Source.Through, from)), To: to}, a.Marked && !a.Promoted
 }

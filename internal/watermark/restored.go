@@ -1,13 +1,18 @@
 package watermark
 
-import "github.com/harborlight/tidemark/internal/tenant"
+import (
+	"cmp"
+	"slices"
 
-// ReasonRestored says that a tenant has been restored, and none of its senders has written since. No partition knows of
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// ReasonRestored says that a tenant has been restored, and its senders, or some of its sites, have not written since. No partition knows of
 // this wait. Whoever reads an outlook for rules adds it, from the catalog.
 const ReasonRestored = "restored"
 
 // RestoredWait returns the wait for a restored tenant's senders, if that lasts at a time. Its reason is ReasonSourceBack
-// once the first of them has written.
+// once they have written.
 func RestoredWait(t *tenant.Tenant, now int64) (_ Wait, lasts bool) {
 	until, areBack := t.AwaitedUntil()
 	if now >= until {
@@ -21,10 +26,43 @@ func RestoredWait(t *tenant.Tenant, now int64) (_ Wait, lasts bool) {
 		silent.From, silent.NoHoles = max(t.Awaiting.MissingFrom, 1), false
 	}
 	w := Wait{Reason: ReasonRestored, Since: since, Until: until, Trouble: silent}
-	if areBack {
+	if areBack && !t.Awaiting.LacksSites() {
 		w.Reason = ReasonSourceBack
+	} else if areBack {
+		w.sites = t.Awaiting.Source.Sites
 	}
 	return w, true
+}
+
+// Sites counts the senders of several hosts that a tenant has, without those that have been given up, and says when the latest was first
+// heard. It leaves out the addresses that they write to, so that another cluster comes to the same count.
+func (s *State) Sites(tenant string) (count int, latest int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t := s.teams[tenant]
+	if t == nil {
+		return 0, 0
+	}
+	first := map[string]int64{}
+	for _, c := range t.sources {
+		if c.name == "" || c.token != "" || !c.hasSeveralHosts() || (c.isOverdue(s.Clock()) && len(c.doubts) == 0) {
+			continue
+		}
+		name := c.name
+		switch {
+		case c.isSite():
+			name = c.name[c.commonLength:]
+		case slices.ContainsFunc(t.sources, func(site *source) bool { return site.isSite() && (c.isNode() || site.common() == c.name) }):
+			continue
+		case c.isNode():
+			name = "" // One sender may write to all of them.
+		}
+		first[name] = min(cmp.Or(first[name], c.first), c.first)
+	}
+	for _, at := range first {
+		latest = max(latest, at)
+	}
+	return len(first), latest
 }
 
 // AwaitingRestored returns the outlook with that wait.
@@ -36,7 +74,10 @@ func (o Outlook) AwaitingRestored(t *tenant.Tenant) Outlook {
 	}
 	awaited := Outlook{Tenant: w.Trouble.From - 1, Unseen: o.Limit, Limit: o.Limit, Troubles: []Trouble{w.Trouble}}
 	if w.Reason == ReasonRestored {
-		awaited.Unseen, awaited.Waits = awaited.Tenant, []Wait{w}
+		awaited.Waits = []Wait{w}
+	}
+	if _, areBack := t.AwaitedUntil(); !areBack {
+		awaited.Unseen = awaited.Tenant
 	}
 	merged := o.Merge(awaited)
 	merged.Written = o.Written

@@ -37,12 +37,16 @@ type Wait struct {
 
 	// patientSince is Until less the patience, which a partition does not know.
 	patientSince int64
+	// sites, with ReasonRestored, is how many the tenant had, if some of them are back.
+	sites int
 }
 
 // String says who is awaited, as in "source eu-1 is silent".
 func (w Wait) String() string {
 	nodes := strings.Join(w.Nodes, ", ")
 	switch {
+	case w.Reason == ReasonRestored && w.sites > 0:
+		return fmt.Sprintf("not all of its %d sites have written since the tenant was restored", w.sites)
 	case w.Reason == ReasonRestored:
 		return "no sender has written since the tenant was restored"
 	case w.Reason == ReasonTokenExpired:

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -160,9 +159,6 @@ func TestUsageIsNotCompleteWhileANodeCannotReport(t *testing.T) {
 
 func TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "G247", "an empty answer calls itself complete") {
-		return
-	}
 	from, to, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
 	writeHosts(t, from, "a", "m", 10, time.Now())
 	shell{node: from}.run(t, "backup "+place, 0)
@@ -173,4 +169,8 @@ func TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore(t *testing.T) {
 	})
 	_, complete, _ := countOnce(to, "newer", "m[1h]")
 	require.False(t, complete, "an empty answer calls itself complete")
+	writeHosts(t, to, "newer", "m", 1, time.Now())
+	requireMarked(t, to, "newer", "m[1h]")
+	shell{node: to}.run(t, fmt.Sprint("tenant set _default loss_accepted_until=", time.Now().Unix()), 0)
+	require.Equal(t, 1, pointsIn(t, to, "newer", "m[1h]"))
 }

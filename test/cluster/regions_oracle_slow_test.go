@@ -242,8 +242,24 @@ func (h *regionHistory) recoverStandby() {
 
 const allSamples = `{__name__=~"m."}[1h]`
 
+// truth returns the control's complete answer.
+func (h *regionHistory) truth() (want []string) {
+	eventually(h.t, func(t *assert.CollectT) {
+		var answer regionAnswer
+		want, answer = h.control.ask(t, allSamples, h.last)
+		require.True(t, answer.Tidemark.Complete, answer.Warnings)
+	})
+	return want
+}
+
+// showLife writes a sample that no answer selects. A sender of several hosts that stops is awaited for hours, and may leave the watermark
+// short of its last sample. A standby rightly marks what is beyond the watermark.
+func (h *regionHistory) showLife() {
+	post(h.active.url, remoteWrite(seriesAt(time.Now(), 1, "alive", "host", "0")), bearer(adminToken, "X-Scope-OrgID", "a")...)
+}
+
 func (h *regionHistory) requireEqualOrMarked() {
-	want, _ := h.control.ask(h.t, allSamples, h.last)
+	want := h.truth()
 	var got []string
 	var answer regionAnswer
 	eventually(h.t, func(t *assert.CollectT) { got, answer = h.active.ask(t, allSamples, h.last) })
@@ -256,13 +272,16 @@ func (h *regionHistory) requireEqualOrMarked() {
 func (h *regionHistory) requireSame() {
 	h.t.Helper()
 	h.write()
-	want, _ := h.control.ask(h.t, allSamples, h.last)
+	want := h.truth()
 	// Once the standby says so, it has all.
 	h.other.awaitCopied()
 	for _, r := range []region{h.active, h.other} {
 		eventually(h.t, func(t *assert.CollectT) {
 			got, answer := r.ask(t, allSamples, h.last)
-			if require.True(t, answer.Tidemark.Complete, answer.Warnings); !slices.Equal(want, got) {
+			if !answer.Tidemark.Complete {
+				h.showLife()
+				require.Fail(t, "the answer is marked", "%s: %v", r.url, answer.Warnings)
+			} else if !slices.Equal(want, got) {
 				h.t.Errorf("a complete answer of %s has\n%v\nin place of\n%v", r.url, got, want)
 			}
 		})

@@ -24,7 +24,7 @@ alertmanager_config: |
   receivers: [{name: hook, webhook_configs: [{url: "`+hook.URL+`"}]}]`)
 	a.must("POST", "/alertmanager/api/v2/silences",
 		fmt.Sprintf(`{"matchers": [{"name": "alertname", "value": "Muted"}], "endsAt": %q}`, time.Now().Add(time.Hour).Format(time.RFC3339)))
-	return issue(a.t, a.url, a.id, "write").Token
+	return decode[issued](a.t, a.must("POST", "/admin/tokens", fmt.Sprintf(`{"tenant": %q, "scopes": ["write"]}`, a.id))).Token
 }
 
 func hostRules() string {

@@ -27,6 +27,10 @@ type AdoptSenders struct {
 	// It follows their Await, if they have one.
 	Mark  []string `json:"mark,omitempty"`
 	NoGap bool     `json:"no_gap,omitempty"`
+	// MarkOthers, from cluster version 12, does the same for the names that the backup lacks. See Snapshot.Unrestored.
+	MarkOthers bool `json:"mark_others,omitempty"`
+	// Sources, from cluster version 12, has what the backup's partitions show of some tenants. It follows their Mark.
+	Sources map[string]tenant.SourceState `json:"sources,omitempty"`
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
@@ -36,7 +40,14 @@ type AdoptSenders struct {
 	Open bool `json:"open,omitempty"`
 }
 
-func (s *state) adoptSenders(c AdoptSenders) {
+// Unrestored says that a whole cluster was restored At some time, and may have made tenants after its backup Began. Until the default
+// settings accept that loss, the answers for a name without a tenant are marked, and a new tenant has At as its tenant.Region.LostAt.
+type Unrestored struct {
+	Began int64 `json:"began"`
+	At    int64 `json:"at"`
+}
+
+func (s *state) awaitAndMark(c AdoptSenders) {
 	s.noteAwaiting(c.Await, func(a *tenant.Awaiting) {
 		if a.Since == 0 {
 			a.MissingFrom, a.Since = min(c.MissingFrom, c.At), c.At
@@ -52,6 +63,29 @@ func (s *state) adoptSenders(c AdoptSenders) {
 		}
 		a.Marked = !c.NoGap
 	})
+	for _, id := range c.Mark {
+		if at := s.Tenants[id].Region.LostAt; at != 0 && at == s.Unrestored.At {
+			s.editRegion(id, func(r *tenant.Region) { r.LostAt = 0 }) // This backup has it, and its own gap.
+		}
+	}
+	for id, source := range c.Sources {
+		s.noteAwaiting([]string{id}, func(a *tenant.Awaiting) {
+			if a.Since != 0 && !a.Promoted && a.MissingFrom <= c.MissingFrom {
+				a.Source = a.Source.With(source)
+			}
+		})
+	}
+	if c.MarkOthers && c.MissingFrom >= s.Unrestored.Began {
+		if c.NoGap {
+			s.Unrestored = Unrestored{}
+		} else if c.MissingFrom > s.Unrestored.Began {
+			s.Unrestored = Unrestored{Began: c.MissingFrom, At: c.At}
+		}
+	}
+}
+
+func (s *state) adoptSenders(c AdoptSenders) {
+	s.awaitAndMark(c)
 	revoked := map[string]bool{}
 	for _, id := range s.Revoked {
 		revoked[id] = true
@@ -82,9 +116,18 @@ type EndAwaiting struct {
 	Tenants []string `json:"tenants"`
 	At      int64    `json:"at"`
 	Release bool     `json:"release,omitempty"`
+	// AllBack, from cluster version 12, sets that of some other tenants.
+	AllBack map[string]int64 `json:"all_back,omitempty"`
 }
 
 func (s *state) endAwaiting(c EndAwaiting) {
+	for id, at := range c.AllBack {
+		s.noteAwaiting([]string{id}, func(a *tenant.Awaiting) {
+			if a.LacksSites() {
+				a.AllBack = at
+			}
+		})
+	}
 	s.noteAwaiting(c.Tenants, func(a *tenant.Awaiting) {
 		switch {
 		case a.Since == 0:

@@ -89,6 +89,40 @@ func TestEachNewerBackupHasAGapOfItsOwnWhichAStandbyIsToldOf(t *testing.T) {
 	require.True(t, first.From < second.From && second.From < 800_000 && second.To > 950_000, second)
 }
 
+// G246.
+func TestARestoredTenantsGapBeginsAtItsBackupsWatermark(t *testing.T) {
+	s := testState(t, configure("a", `{}`), Change{AdoptSenders: &AdoptSenders{Mark: []string{"a"}, MissingFrom: 800_000, At: 900_000}})
+	from := func(began, through int64) int64 {
+		require.NoError(t, s.apply(Change{AdoptSenders: &AdoptSenders{Sources: map[string]tenant.SourceState{"a": {Through: through}}, MissingFrom: began}}))
+		gap, _ := s.tenants["a"].GapSinceBackup()
+		return gap.From
+	}
+	require.EqualValues(t, 785_000, from(800_000, 799_000))
+	require.EqualValues(t, 300_000, from(800_000, 300_000))
+	require.EqualValues(t, 300_000, from(200_000, 100_000), "the newer backup has filled an older one's gap")
+}
+
+// G247.
+func TestATenantThatARestoredBackupLacksIsMarkedUntilThatIsAccepted(t *testing.T) {
+	restore := func(at int64, noGap bool) Change {
+		return Change{AdoptSenders: &AdoptSenders{MarkOthers: true, NoGap: noGap, MissingFrom: 100_000, At: at}}
+	}
+	other := Change{AdoptSenders: &AdoptSenders{Mark: []string{"a"}, NoGap: true, MissingFrom: 300_000, At: 400_000}}
+	accept := configure(tenant.Template, `{"loss_accepted_until": 200}`)
+	for name, c := range map[string]struct {
+		changes []Change
+		lostAt  int64
+	}{
+		"it is new":             {[]Change{restore(200_000, false), configure("a", `{}`)}, 200_000},
+		"it was here":           {[]Change{configure("a", `{}`), restore(200_000, false)}, 0},
+		"there was no gap":      {[]Change{restore(200_000, false), restore(210_000, true), configure("a", `{}`)}, 0},
+		"a second run":          {[]Change{restore(200_000, false), accept, restore(900_000, false), configure("a", `{}`)}, 0},
+		"another backup has it": {[]Change{restore(200_000, false), configure("a", `{}`), other}, 0},
+	} {
+		require.Equal(t, c.lostAt, testState(t, c.changes...).tenants["a"].Region.LostAt, name)
+	}
+}
+
 // Each change is as large as a restore or an intake makes it, in a catalog of 30,000 tenants with a token each.
 func BenchmarkReturningSenders(b *testing.B) {
 	c, err := New(Config{}, InitialSnapshot(testInitialCluster()))

@@ -404,7 +404,7 @@ func (s *state) configure(c Configure) error {
 		record.Region.LostAt = s.Link.UnseenUntil
 	}
 	if !exists {
-		record.Region.Born = s.sentAt
+		record.Region.Born, record.Region.LostAt = s.sentAt, max(record.Region.LostAt, s.unlessAccepted(s.Unrestored.At))
 	}
 	if inherits {
 		record.Region.Epoch = s.Epoch // A partition that the deletion has not reached may have the predecessor's least epoch.

@@ -85,12 +85,19 @@ func (c *Catalog) RecoveredAt() int64 {
 	return read(c, func(s *state) int64 { return s.RecoveredAt })
 }
 
-// ForgottenAt is RecoveredAt while that recovery is open for the names that the catalog does not know, and otherwise 0.
+// ForgottenAt is the time of the latest recovery or restore that is open for the names that the catalog does not know, or 0.
 func (c *Catalog) ForgottenAt() int64 {
-	if at := c.RecoveredAt(); at != 0 && !c.Template().AcceptsLoss(at) {
-		return at
+	return read(c, func(s *state) int64 { return s.unlessAccepted(max(s.RecoveredAt, s.Unrestored.At)) })
+}
+
+// unlessAccepted returns the time of a loss, or 0 if the default settings accept it.
+func (s *state) unlessAccepted(at int64) int64 {
+	if at != 0 {
+		if defaults, _ := s.settings(TenantRecord{}); defaults.AcceptsLoss(at) { // They were checked when they were set.
+			return 0
+		}
 	}
-	return 0
+	return at
 }
 
 // NoteGivenUp opens a recovery for some tenants, and returns once no node can give them a complete answer without knowing of it.

@@ -46,6 +46,8 @@ type Snapshot struct {
 	People        map[string]Person `json:"people,omitempty"`
 	// AwaitsSettings says that only a restore may write, since the tenants do not yet have the settings that name their series.
 	AwaitsSettings bool `json:"awaits_settings,omitempty"`
+	// Unrestored is kept from cluster version 12.
+	Unrestored Unrestored `json:"unrestored,omitzero"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
 	// Bucket is the address of the cluster's bucket.

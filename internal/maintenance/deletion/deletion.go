@@ -90,6 +90,8 @@ type request struct {
 	Generation *uint64 `json:"generation,omitempty"`
 	// Epochs are 0 before cluster version 12.
 	Epochs catalog.DeletionEpochs `json:"epochs,omitzero"`
+	// GapTerm, from cluster version 12, says that a promoted tenant inherits the deletion. See partition.Replica.DeleteInherited.
+	GapTerm uint64 `json:"gap_term,omitempty"`
 }
 
 // timeout allows for the wait of a deletion of series behind slow writes.
@@ -151,6 +153,9 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 		if err := replica.RaiseEpochs(ctx, partition.LeastEpoch{Tenant: d.Tenant, Generation: *r.Generation, Epoch: r.Epochs.Least}); err != nil {
 			return err
 		}
+	}
+	if r.GapTerm != 0 {
+		return replica.DeleteInherited(ctx, *d, r.GapTerm)
 	}
 	return replica.DeleteSeriesIf(ctx, *d, s.checkOf(r))
 }
@@ -222,7 +227,11 @@ func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin cata
 	if err != nil {
 		return err
 	}
-	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Rule: d.Rule, Generation: &t.Generation, Epochs: epochs})
+	r := request{Tenant: t.ID, Series: recent.Series, Rule: d.Rule, Generation: &t.Generation, Epochs: epochs}
+	if begin.Repeats != nil && !begin.OfCopy {
+		r.GapTerm = t.Region.Term
+	}
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, r)
 	if err == nil {
 		recent.Through = min(d.MaxT, s.cfg.EvaluatedThrough(ctx, t.ID))
 		err = s.note(ctx, recent)
