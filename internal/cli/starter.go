@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -52,12 +53,16 @@ func (c *invocation) printAgent(args []string) error {
 		return misuse("there is no agent %q; name one of %s", args[0], strings.Join(slices.Sorted(maps.Keys(pack.Agents)), ", "))
 	}
 	if pack.NeedsToken {
-		made, err := call[struct{ ID, Token string }](c, http.MethodPost, "/api/v1/tokens", access.Grant{Name: "agents", Scopes: []string{"write"}})
+		grant := access.Grant{Name: "agents", Scopes: []string{"write"}, AtMostAsMaker: true}
+		made, err := call[access.Issued](c, http.MethodPost, "/api/v1/tokens", grant)
 		if err != nil {
 			return fmt.Errorf("making the agents' token: %w", err)
 		}
-		script = strings.ReplaceAll(script, starter.TokenMark, made.Token)
+		script = strings.ReplaceAll(script, starter.TokenMark, made.Secret)
 		fmt.Fprintf(c.log, "The script holds the new token %s, which may only write. All your hosts can share it.\n", made.ID)
+		if made.ExpiresAt != 0 {
+			fmt.Fprintf(c.log, "It expires with yours, at %s. Give the hosts another before then.\n", time.UnixMilli(made.ExpiresAt).Format(time.DateTime))
+		}
 	}
 	if c.json {
 		return c.show(map[string]string{"script": script}, nil)

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -68,28 +70,39 @@ func (o *takeover) inheritItems(ctx context.Context, t *tenant.Tenant) error {
 	return o.cfg.applyAll(tenant.WithCaller(ctx, &tenant.Caller{Tenant: t.ID, Generation: t.Generation}), changes)
 }
 
-// inheritDashboards takes those that were saved between the copy and the promotion, unless they have been saved here since.
+// inheritDashboards takes the saves since the copy, and the deletions between that and the promotion, unless the same dashboard has been
+// saved or deleted here since. A later save is taken too, since no dashboard pages anybody.
 func (o *takeover) inheritDashboards(ctx context.Context, t *tenant.Tenant) error {
 	// They are copied in every third round, and a round after they are found to differ.
 	const uncopiedFor = 10 * time.Second
-	sum := o.states.homes[t.ID].DashboardSum
-	if sum == 0 {
-		return nil
+	home, hasAnswered := o.states.homes[t.ID]
+	edited := o.answer.Bequests[t.ID].Edited
+	if !hasAnswered || (home.DashboardSum == 0 && len(edited) == 0) {
+		return nil // A partition that has not answered keeps the gap open by itself.
 	}
 	here, err := o.readDashboards(ctx, t.ID)
-	if err != nil || sumOfDashboards(here) == sum {
+	if err != nil || sumOfDashboards(here) == home.DashboardSum {
 		return err
 	}
 	states, err := o.readStates(ctx, []*tenant.Tenant{t}, []string{t.ID})
-	if err != nil {
-		return err
-	} else if _, hasAnswered := states.homes[t.ID]; !hasAnswered {
-		return errors.New("the old cluster has not given its dashboards")
+	if home, hasAnswered = states.homes[t.ID]; err != nil || !hasAnswered {
+		return cmp.Or(err, errors.New("the old cluster has not given its dashboards"))
 	}
-	for _, d := range states.homes[t.ID].Dashboards {
+	// A deletion is noted before it is made, so this has all that readDashboards has shown.
+	if now, exists := o.cfg.Catalog.Tenant(t.ID); exists {
+		t = now
+	}
+	isCopied := func(own *dashboard.Dashboard) bool { return own.GetSavedAt() < t.Region.PromotedAt }
+	for _, d := range home.Dashboards {
 		own := findDashboard(here, d.Id)
-		if max(t.Region.Copied.AsOf-uncopiedFor.Milliseconds(), own.GetSavedAt()) < d.SavedAt && d.SavedAt < t.Region.PromotedAt {
+		isUncopied := max(t.Region.Copied.AsOf-uncopiedFor.Milliseconds(), own.GetSavedAt()) < d.SavedAt
+		if isUncopied && isCopied(own) && (own != nil || !t.Region.Edits.MayHave(tenant.DashboardItem(d.Id))) {
 			err = errors.Join(err, o.cfg.Dashboards.Save(ctx, t.ID, d, new(own.GetEtag()), true))
+		}
+	}
+	for _, own := range here {
+		if isCopied(own) && findDashboard(home.Dashboards, own.Id) == nil && slices.Contains(edited, tenant.DashboardItem(own.Id)) {
+			err = errors.Join(err, o.cfg.Dashboards.Delete(ctx, t.ID, own.Id, &own.Etag))
 		}
 	}
 	return err

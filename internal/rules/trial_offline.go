@@ -28,6 +28,10 @@ func (t *Trial) Step(
 		return nil, nil, err
 	}
 	// In an alert's state the time 0 means never, so the state's clock is a millisecond ahead.
+	for key, a := range breaches {
+		a.ActiveAt++
+		breaches[key] = a
+	}
 	change, before := t.rule.changeOf(breaches, t.state, at+1), maps.Clone(t.state.Alerts)
 	for _, a := range change.Put {
 		t.state.Alerts[string(a.Labels)] = a

@@ -30,7 +30,9 @@ func (n *node) assembleDashboards() *dashboard.Service {
 		Local: remote.Local[dashboard.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) }},
 		Room:  n.roomIn(func(r *partition.Replica) sizedStore { return r.Dashboards() }),
 	})
-	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.time})...)
+	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{
+		Dashboards: service, Memory: n.budget.Queries, Clock: n.time, BeforeDeleting: n.catalog.BeforeDeletingDashboard,
+	})...)
 	return service
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
@@ -94,10 +95,13 @@ func (n *node) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{
 // handler serves the node's routes.
 func (n *node) handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
 	handler := api.Handler(routes, authorizer, n.cfg.Logger)
-	if n.cfg.AdminToken != "" || n.cfg.Insecure {
+	if n.cfg.AdminToken != "" {
 		return handler
 	}
-	var names []string
+	names := slices.Clone(n.cfg.AllowedHosts)
+	if n.cfg.Insecure {
+		names = append(names, api.PrivateNames()...)
+	}
 	for _, address := range []string{n.cfg.ExternalURL, n.self.URL} {
 		if u, err := url.Parse(address); err == nil {
 			names = append(names, u.Hostname())

@@ -35,6 +35,9 @@ func TokenItem(id string) Item { return Item("token " + id) }
 // Token returns the ID of the token that an item is, if it is one.
 func (i Item) Token() (id string, ok bool) { return strings.CutPrefix(string(i), "token ") }
 
+// DashboardItem is one dashboard. The catalog does not have it, and only notes its deletion.
+func DashboardItem(id string) Item { return Item("dashboard " + id) }
+
 // mostEditBytes bounds a tenant's Edits. That is room for some 3,000.
 const mostEditBytes = 256 << 10
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -198,14 +202,53 @@ func TestNoTokenOutlastsTheOneThatMakesOrImportsIt(t *testing.T) {
 	const record = `{"id": "aaaaaaaaaaaa", "hash": "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=", "scopes": ["admin"], "expires_at": %d}`
 	for _, made := range [][2]string{
 		{"/admin/tokens", `{"scopes": ["admin"]}`}, {"/admin/tokens", `{"tenant": "a", "scopes": ["write"], "expires_in": "2h"}`},
-		{"/admin/tokens/import", fmt.Sprintf(record, 0)},
+		{"/admin/tokens/import", fmt.Sprintf(record, 0)}, {"/admin/backup/senders", `{"tokens": [` + fmt.Sprintf(record, 0) + `]}`},
 	} {
 		require.Contains(t, s.await(maker.Token, "POST", made[0], made[1], http.StatusForbidden).body, "outlast")
 	}
 	s.makeAdmin(maker.Token, `, "expires_in": "30m"`)
 	s.await(maker.Token, "POST", "/admin/tokens/import", fmt.Sprintf(record, time.Now().Add(time.Minute).UnixMilli()), http.StatusCreated)
+	// E523: of two restored tokens, the nodes' admin token confirms the second.
+	for id, confirmer := range map[string]string{"bbbbbbbbbbbb": maker.Token, "cccccccccccc": adminToken} {
+		restored := strings.Replace(fmt.Sprintf(record, time.Now().Add(time.Minute).UnixMilli()), "aaaaaaaaaaaa", id, 1)
+		s.await(maker.Token, "POST", "/admin/backup/senders", `{"tokens": [`+restored+`]}`, http.StatusNoContent)
+		s.await(confirmer, "POST", "/admin/tokens/confirm", `{"ids": ["`+id+`"]}`, http.StatusOK)
+	}
 	s.revoke("/admin/tokens/" + maker.ID)
-	require.Equal(t, 2, strings.Count(s.await(adminToken, "GET", "/admin/tokens", "", http.StatusOK).body, `"suspended":true`))
+	tokens := decode[[]catalog.Token](t, s.await(adminToken, "GET", "/admin/tokens", "", http.StatusOK))
+	require.GreaterOrEqual(t, len(slices.DeleteFunc(slices.Clone(tokens), func(token catalog.Token) bool { return !token.Suspended })), 3)
+	for _, token := range tokens {
+		require.Equal(t, token.MadeBy == maker.ID || token.ID == "bbbbbbbbbbbb", token.Suspended, token.ID)
+	}
+}
+
+// E379.
+func TestTheAgentsTokenOfAMakerThatExpiresEndsWithIt(t *testing.T) {
+	t.Parallel()
+	s := startStaff(t, 1)
+	const grant = `{"tenant": "a", "scopes": ["read", "rules", "dashboards", "manage"], "expires_in": "90d"}`
+	maker := decode[access.Issued](t, s.await(adminToken, "POST", "/admin/tokens", grant, http.StatusCreated))
+	eventually(t, func(t *assert.CollectT) {
+		shell{node: s.Nodes[0], env: []string{"TIDEMARK_TOKEN=" + maker.Secret}}.run(t, "starter agent prometheus", 0, "It expires with yours")
+	})
+	tokens := decode[[]catalog.Token](t, s.await(adminToken, "GET", "/admin/tokens", "", http.StatusOK))
+	made := slices.IndexFunc(tokens, func(token catalog.Token) bool { return token.Name == "agents" })
+	require.Equal(t, maker.ExpiresAt, tokens[made].ExpiresAt)
+}
+
+func TestATokenThatWasRevokedSinceABackupCannotWriteAfterItsRestore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "E521", "the revoked token has written") {
+		return
+	}
+	s, place := startStaff(t, 1), t.TempDir()
+	sender := decode[issued](t, s.await(adminToken, "POST", "/admin/tokens", `{"tenant": "a", "scopes": ["write"]}`, http.StatusCreated))
+	administering(s.Nodes[0]).run(t, "backup "+place, 0)
+	s.revoke("/admin/tokens/" + sender.ID)
+	restored := s.withNewCluster(1)
+	administering(restored.Nodes[0]).run(t, "restore "+place, 0)
+	got := restored.await(sender.Token, "POST", "/api/v2/write", "up value=1", http.StatusNoContent, http.StatusUnauthorized)
+	require.Equal(t, http.StatusUnauthorized, got.status, "the revoked token has written")
 }
 
 func TestRevokingAPersonFailsForAStrangerAndOutlastsARestore(t *testing.T) {

@@ -190,21 +190,72 @@ func TestATakeoverKeepsTheSilencesAndDashboardsThatWereNotCopied(t *testing.T) {
 }
 
 func TestATakeoverKeepsTheDeletionOfADashboard(t *testing.T) {
-	if knownbug.Open(t, "E506", "the deleted dashboard is back") {
+	t.Parallel()
+	r := startTwoRegions(t)
+	save := func(a account, id, title string) {
+		a.must("PUT", "/api/v1/dashboards/"+id, fmt.Sprintf(`{"title": %q, "panels": []}`, title))
+	}
+	ids := []string{"deleted", "deleted-and-saved-here", "saved-and-deleted-here", "deleted-later", "saved-later"}
+	for _, id := range ids {
+		save(r.old, id, "Copied")
+	}
+	r.follow()
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, len(ids), strings.Count(r.next.call("GET", "/api/v1/dashboards", "").body, "Copied"))
+	})
+	r.cut()
+	r.old.must("DELETE", "/api/v1/dashboards/deleted", "")
+	r.old.must("DELETE", "/api/v1/dashboards/deleted-and-saved-here", "")
+	save(r.old, "saved-and-deleted-here", "Of the old")
+	r.nextShell.run(t, "promote", 0)
+	save(r.next, "deleted-and-saved-here", "Of the new")
+	r.next.must("DELETE", "/api/v1/dashboards/saved-and-deleted-here", "")
+	r.old.must("DELETE", "/api/v1/dashboards/deleted-later", "")
+	save(r.old, "saved-later", "Of the old")
+	r.heal()
+	r.next.awaitFilled()
+	titles := map[string]string{}
+	for _, d := range decode[struct{ Data []struct{ ID, Title string } }](t, r.next.must("GET", "/api/v1/dashboards", "")).Data {
+		titles[d.ID] = d.Title
+	}
+	require.Equal(t, map[string]string{"deleted-and-saved-here": "Of the new", "deleted-later": "Copied", "saved-later": "Of the old"}, titles)
+}
+
+func TestATakeoverKeepsARuleGroupThatTheOldClusterTookAfterThePromotion(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "E506", "the group is gone") {
 		return
 	}
 	r := startTwoRegions(t)
-	r.old.must("PUT", "/api/v1/dashboards/d", `{"title": "D", "panels": []}`)
 	r.follow()
-	eventually(t, func(t *assert.CollectT) {
-		require.Equal(t, http.StatusOK, r.next.call("GET", "/api/v1/dashboards/d", "").status)
-	})
 	r.cut()
-	r.old.must("DELETE", "/api/v1/dashboards/d", "")
 	r.nextShell.run(t, "promote", 0)
+	r.old.must("POST", "/prometheus/config/v1/rules/n", `{name: late, rules: [{alert: A, expr: "vector(1)"}]}`)
 	r.heal()
 	r.next.awaitFilled()
-	require.Equal(t, http.StatusNotFound, r.next.call("GET", "/api/v1/dashboards/d", "").status, "the deleted dashboard is back")
+	require.Contains(t, r.next.must("GET", "/prometheus/config/v1/rules", "").body, "late", "the group is gone")
+}
+
+func TestRevokingWhoeverMadeTheLinkLetsTheTakeoverEnd(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "G253", "the gap stays") {
+		return
+	}
+	r := startTwoRegions(t)
+	maker := decode[issued](t, r.old.must("POST", "/admin/tokens", `{"scopes": ["admin"]}`))
+	r.nextShell.run(t, "follow --from-token "+maker.Token+" --from "+r.linkURL, 0)
+	r.next.awaitCopied()
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.next.call("GET", "/admin/tokens", "").body, maker.ID) })
+	r.cut()
+	r.nextShell.run(t, "promote", 0)
+	r.next.must("DELETE", "/admin/tokens/"+maker.ID, "")
+	r.heal()
+	var status string
+	eventually(t, func(t *assert.CollectT) {
+		status = r.next.call("GET", "/admin/standby", "").body
+		require.Regexp(t, `"tenants":\[\]|refuses this cluster's token`, status)
+	})
+	require.Contains(t, status, `"tenants":[]`, "the gap stays")
 }
 
 // G240.

@@ -27,6 +27,7 @@ type twoRegions struct {
 	old, next           account
 	oldShell, nextShell shell
 	first               *localcluster.Cluster
+	linkURL             string
 	cut, heal           func()
 	// follow is link, and waits for the copy.
 	link, follow func()
@@ -41,7 +42,7 @@ func linkRegions(t *testing.T, first, standby *localcluster.Cluster) twoRegions 
 	r := twoRegions{
 		old: account{t, first.Nodes[0].URL, "a"}, next: account{t, standby.Nodes[0].URL, "a"},
 		oldShell: administering(first.Nodes[0]), nextShell: administering(standby.Nodes[0]),
-		first: first, heal: func() { link.to.Store(first) },
+		first: first, linkURL: link.URL, heal: func() { link.to.Store(first) },
 	}
 	r.cut = func() {
 		link.to.Store(nil)

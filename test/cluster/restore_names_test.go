@@ -44,3 +44,18 @@ func TestDatadogsCountsFromBeforeARestoreAreFoundUnderTheirRestoredName(t *testi
 	got := datadogTeam{t: t, url: fresh.URL}.ask(`sum(increase({"hits-2xx"}[10m]))`, at)
 	require.Equal(t, map[string]string{"[]": "2"}, got, "the counts of the restored name")
 }
+
+func TestAPairThatCameBeforeARestoreCountsOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "E531", "the pair counts twice") {
+		return
+	}
+	old, fresh, place, at := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir(), time.Now().Add(-10*time.Minute)
+	shell{node: old}.run(t, "tenant set a ha_replica_label=twin", 0)
+	shell{node: old}.run(t, "backup "+place, 0)
+	early := account{t, fresh.URL, "a"}
+	early.write(seriesAt(at, 1, "up", "twin", "1"), seriesAt(at, 1, "up", "twin", "2"))
+	shell{node: fresh}.run(t, "restore --no-gap "+place, 3)
+	got, _ := early.ask(t, "count(up) == 1", at)
+	require.Len(t, got, 1, "the pair counts twice")
+}

@@ -194,6 +194,28 @@ func TestATenantCannotReadTheAddressOfItsAlertmanager(t *testing.T) {
 	}
 }
 
+// A54.
+func TestAnInsecureNodeRefusesAPageThatHasPointedItsNameAtIt(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1, "--insecure", "--allowed-host", "metrics.example.org,*.corp.example").Nodes[0].URL
+	get := func(host, path string) int {
+		request, err := http.NewRequestWithContext(t.Context(), "GET", base+path, nil)
+		require.NoError(t, err)
+		request.Host = host
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	for _, host := range []string{"stranger.example", "stranger.example.:9400", "metrics.example.org.stranger.example", "svc.example", "xcorp.example"} {
+		require.Equal(t, http.StatusForbidden, get(host, "/api/v1/labels"), host)
+		require.Equal(t, http.StatusOK, get(host, "/-/healthy"), host)
+	}
+	for _, host := range []string{"Metrics.example.org:9400", "a.b.corp.example", "tidemark:9400", "tidemark.ns.svc", "tidemark.ns.svc.cluster.local", "10.0.0.1"} {
+		require.Equal(t, http.StatusOK, get(host, "/api/v1/status/buildinfo"), host)
+	}
+}
+
 // This is what a browser sends once a site's name has been pointed at 127.0.0.1.
 func TestAnotherSiteCannotUseAnOpenNodeByRebinding(t *testing.T) {
 	t.Parallel()

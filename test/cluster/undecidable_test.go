@@ -16,20 +16,6 @@ import (
 
 // These are open bugs in which a node lacks the evidence for the right answer.
 
-func TestAnInsecureNodeRefusesAPageThatHasPointedItsNameAtIt(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "A54", "the node answers to any name") {
-		return
-	}
-	request, err := http.NewRequest("GET", start(t, 1, "--insecure").Nodes[0].URL+"/api/v1/labels", nil)
-	require.NoError(t, err)
-	request.Host = "stranger.example"
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	assert.Equal(t, http.StatusForbidden, response.StatusCode, "the node answers to any name")
-}
-
 func TestANotificationThatArrivedAsItsLeaderDiedIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "A37", "the notification came twice") {

@@ -57,17 +57,22 @@ func (a *Authorizer) checkRights(r *http.Request, owner string, token catalog.To
 	return a.checkLife(r, token)
 }
 
-// checkLife returns an error if a token would last longer than the caller's.
-func (a *Authorizer) checkLife(r *http.Request, token catalog.Token) error {
+// callersExpiry returns 0 unless the request has a token that expires.
+func (a *Authorizer) callersExpiry(r *http.Request) int64 {
 	caller := tenant.CallerOf(r.Context())
 	if caller == nil || caller.Token == "" {
-		return nil
+		return 0
 	}
 	// A maker that has been revoked meanwhile is refused by the catalog.
 	maker, _ := a.catalog.Token(caller.Token)
-	if maker.ExpiresAt != 0 && (token.ExpiresAt == 0 || token.ExpiresAt > maker.ExpiresAt) {
+	return maker.ExpiresAt
+}
+
+// checkLife returns an error if a token would last longer than the caller's.
+func (a *Authorizer) checkLife(r *http.Request, token catalog.Token) error {
+	if latest := a.callersExpiry(r); latest != 0 && (token.ExpiresAt == 0 || token.ExpiresAt > latest) {
 		return fmt.Errorf("expires_in: a token cannot outlast the one that makes it, which expires at %s",
-			time.UnixMilli(maker.ExpiresAt).UTC().Format(time.RFC3339))
+			time.UnixMilli(latest).UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -29,6 +30,8 @@ type Grant struct {
 	Scopes []string `json:"scopes"`
 	// ExpiresIn is a duration such as "90d". Without one, the token never expires.
 	ExpiresIn model.Duration `json:"expires_in,omitempty"`
+	// AtMostAsMaker has the token expire with the one that makes it, where it would be refused for outlasting that.
+	AtMostAsMaker bool `json:"at_most_as_maker,omitempty"`
 	// Selector is as in catalog.Token.
 	Selector string `json:"selector,omitempty"`
 }
@@ -112,6 +115,9 @@ func (a *Authorizer) mint(r *http.Request, grant Grant) Issued {
 	if grant.ExpiresIn > 0 {
 		token.ExpiresAt = token.CreatedAt + time.Duration(grant.ExpiresIn).Milliseconds()
 	}
+	if latest := a.callersExpiry(r); grant.AtMostAsMaker && latest != 0 {
+		token.ExpiresAt = min(cmp.Or(token.ExpiresAt, latest), latest)
+	}
 	rest.Describe(r, "token", id, "name", grant.Name, "tenant", grant.Tenant, "scopes", grant.Scopes, "expires_in", grant.ExpiresIn)
 	if grant.Selector != "" {
 		rest.Describe(r, "selector", grant.Selector)
@@ -135,7 +141,7 @@ func (a *Authorizer) importToken(w http.ResponseWriter, r *http.Request, _ strin
 	var token catalog.Token
 	err := rest.ReadJSON(w, r, &token)
 	if err == nil {
-		token.MadeBy, token.Suspended, token.Unconfirmed = makerOf(r), false, false
+		token.MadeBy, token.Voucher, token.Suspended, token.Unconfirmed = makerOf(r), catalog.Voucher{}, false, false
 		err = checkRecord(token)
 	}
 	if err != nil {
@@ -158,7 +164,7 @@ func (a *Authorizer) importToken(w http.ResponseWriter, r *http.Request, _ strin
 	}
 	present, taken := a.catalog.Token(token.ID)
 	if taken {
-		token.MadeBy = present.MadeBy // An import may be repeated with another credential.
+		token.MadeBy, token.Voucher = present.MadeBy, present.Voucher // An import may be repeated with another credential.
 	}
 	if taken && !reflect.DeepEqual(present, token) {
 		rest.Fail(w, http.StatusConflict, "another token has the id %q; create a new one", token.ID)

@@ -72,9 +72,17 @@ func (a *Authorizer) confirm(w http.ResponseWriter, r *http.Request, _ string) {
 		}
 	}
 	rest.Describe(r, "tokens", confirmed.IDs)
-	if len(confirmed.IDs) == 0 || a.apply(w, r, catalog.Change{ConfirmTokens: confirmed.IDs}) {
+	if len(confirmed.IDs) == 0 || a.apply(w, r, catalog.Change{ConfirmTokens: confirmed.IDs, ConfirmedBy: a.voucherOf(r)}) {
 		rest.JSON(w, http.StatusOK, confirmed)
 	}
+}
+
+// voucherOf is zero before cluster version 12.
+func (a *Authorizer) voucherOf(r *http.Request) catalog.Voucher {
+	if a.catalog.Versions().Current.WritesV11() {
+		return catalog.Voucher{}
+	}
+	return catalog.VoucherOf(makerOf(r), a.clock.Now().UnixMilli())
 }
 
 // adoptSenders is for a restore.
@@ -97,6 +105,16 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 	if (change.People != nil || change.Mark != nil || change.MarkOthers || change.Sources != nil) && a.catalog.Versions().Current.WritesV11() {
 		rest.Fail(w, http.StatusConflict, "this can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
 		return
+	}
+	voucher := a.voucherOf(r)
+	for i, token := range change.Tokens {
+		if err := a.checkLife(r, token); err != nil {
+			rest.Fail(w, http.StatusForbidden, "token %s would outlast the one that restores it; run the restore with the nodes' admin token", token.ID)
+			return
+		}
+		if voucher != (catalog.Voucher{}) || a.catalog.Versions().Current.WritesV11() {
+			change.Tokens[i].Voucher = voucher
+		}
 	}
 	rest.Describe(r, "tokens", len(change.Tokens), "revoked", len(change.Revoked))
 	if change.At = a.clock.Now().UnixMilli(); !a.apply(w, r, catalog.Change{AdoptSenders: &change}) {

@@ -10,6 +10,7 @@ package dashboardapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type Config struct {
 	Dashboards *dashboard.Service
 	Memory     *budget.Pool
 	Clock      clock.Clock
+	// BeforeDeleting is catalog.Catalog.BeforeDeletingDashboard.
+	BeforeDeleting func(ctx context.Context, tenant, id string) error
 }
 
 type api struct {
@@ -210,7 +213,15 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
-	if err := a.Dashboards.Delete(r.Context(), tenant, r.PathValue("id"), rest.IfMatch(r)); err != nil {
+	id := r.PathValue("id")
+	var err error
+	if dashboard.CheckID(id) == nil {
+		err = a.BeforeDeleting(r.Context(), tenant, id)
+	}
+	if err == nil {
+		err = a.Dashboards.Delete(r.Context(), tenant, id, rest.IfMatch(r))
+	}
+	if err != nil {
 		fail(w, err)
 		return
 	}

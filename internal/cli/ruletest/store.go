@@ -48,6 +48,7 @@ func (s *store) load(name, values string, start, step int64) error {
 			series.Points = append(series.Points, model.Point{T: at, V: v.Value})
 		}
 	}
+	delete(s.series, string(series.Labels)) // In promtool, a later entry takes the place of an earlier one.
 	s.add(series)
 	return nil
 }

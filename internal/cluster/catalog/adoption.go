@@ -150,9 +150,13 @@ func (s *state) noteAwaiting(ids []string, edit func(*tenant.Awaiting)) {
 	}
 }
 
-func (s *state) confirmTokens(ids []string) {
+// confirmTokens has whoever has looked at a restored token vouch for it, in place of the one that brought it.
+func (s *state) confirmTokens(ids []string, by Voucher) {
 	for _, id := range ids {
 		if token, isLive := s.Tokens[id]; isLive {
+			if token.Unconfirmed && token.Voucher != (Voucher{}) {
+				token.Voucher = by
+			}
 			token.Unconfirmed = false
 			s.Tokens[id] = token
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -78,6 +79,14 @@ func (s *state) bequest(y Yield) (b Bequest) {
 		b.Pager = s.Pagers[t.ID]
 	}
 	return b
+}
+
+// BeforeDeletingDashboard must succeed before a person's deletion of one. A promoted copy then need not take its absence for that.
+func (c *Catalog) BeforeDeletingDashboard(ctx context.Context, tenantID, id string) error {
+	if t, exists := c.Tenant(tenantID); !exists || !t.Region.Followed || c.Versions().Current.WritesV11() {
+		return nil
+	}
+	return c.ChangeRegions(ctx, RegionChange{Edited: map[string]tenant.Item{tenantID: tenant.DashboardItem(id)}})
 }
 
 // DefaultsOf returns the value that each of a tenant's settings would have without an override. None is null.

@@ -170,6 +170,8 @@ type Token struct {
 	// that this maker has been revoked or suspended. See makers.go.
 	MadeBy    string `json:"made_by,omitempty"`
 	Suspended bool   `json:"suspended,omitempty"`
+	// Voucher is kept from cluster version 12.
+	Voucher Voucher `json:"voucher,omitzero"`
 	// Unconfirmed says that it may have been revoked without the catalog's knowledge. See adoption.go.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

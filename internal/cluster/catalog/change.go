@@ -163,6 +163,8 @@ type Change struct {
 	AdoptSenders  *AdoptSenders `json:"adopt_senders,omitempty"`
 	EndAwaiting   *EndAwaiting  `json:"end_awaiting,omitempty"`
 	ConfirmTokens []string      `json:"confirm_tokens,omitempty"`
+	// ConfirmedBy goes with ConfirmTokens from cluster version 12.
+	ConfirmedBy Voucher `json:"confirmed_by,omitzero"`
 	// So are AdoptTokens and RevokePerson.
 	AdoptTokens  *AdoptTokens  `json:"adopt_tokens,omitempty"`
 	RevokePerson *RevokePerson `json:"revoke_person,omitempty"`
@@ -339,7 +341,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.EndAwaiting != nil:
 		s.endAwaiting(*c.EndAwaiting)
 	case c.ConfirmTokens != nil:
-		s.confirmTokens(c.ConfirmTokens)
+		s.confirmTokens(c.ConfirmTokens, c.ConfirmedBy)
 	case c.Revoke != "":
 		s.revokeWithDescendants(c.Revoke)
 	case c.AdoptTokens != nil:

@@ -59,3 +59,29 @@ func TestNoTokenWorksBelowAMakerThatDoesNot(t *testing.T) {
 		}
 	}
 }
+
+// E523.
+func TestARestoredTokenWorksOnlyWhileItsVoucherDoes(t *testing.T) {
+	ann := PersonAsMaker("ann", "")
+	restore := func(id, by string) Change {
+		return Change{AdoptSenders: &AdoptSenders{Tokens: []Token{{ID: id, CreatedAt: 99, Voucher: VoucherOf(by, 5)}}}}
+	}
+	confirm := func(id, by string) Change { return Change{ConfirmTokens: []string{id}, ConfirmedBy: VoucherOf(by, 6)} }
+	adopt := func(id, by string) Change { return Change{AdoptTokens: &AdoptTokens{IDs: []string{id}, MadeBy: by}} }
+	revoke, grant := Change{Revoke: "leaked"}, Change{Grant: &Token{ID: "leaked"}}
+	for name, c := range map[string]struct {
+		changes     []Change
+		isSuspended bool
+	}{
+		"it is restored":            {[]Change{restore("x", "leaked"), revoke}, true},
+		"and confirmed by the same": {[]Change{restore("x", "leaked"), confirm("x", "leaked"), revoke}, true},
+		"through another":           {[]Change{restore("y", "leaked"), restore("x", "leaked"), confirm("x", "y"), revoke}, true},
+		"by a person":               {[]Change{restore("x", ann), {RevokePerson: &RevokePerson{Name: "ann", At: 7}}}, true},
+		"the operator confirms it":  {[]Change{restore("x", "leaked"), confirm("x", ""), revoke}, false},
+		"the operator adopts it":    {[]Change{restore("x", "leaked"), revoke, adopt("x", "")}, false},
+		"the operator restores it":  {[]Change{restore("x", ""), confirm("x", "leaked"), revoke}, false},
+	} {
+		require.Equal(t, c.isSuspended, testState(t, append([]Change{grant}, c.changes...)...).Tokens["x"].Suspended, name)
+	}
+	require.Error(t, testState(t, grant, restore("x", "leaked"), restore("y", "x")).apply(adopt("x", "y")), "that would be a circle")
+}

@@ -94,6 +94,8 @@ type RegionChange struct {
 	Recorded map[string]map[string]time.Duration `json:"recorded,omitempty"`
 	// Retire needs no link either.
 	Retire *Retire `json:"retire,omitempty"`
+	// Edited, from cluster version 12, notes an item of some followed tenants that is kept outside the catalog. It needs no link.
+	Edited map[string]tenant.Item `json:"edited,omitempty"`
 
 	// The rest are made at the cluster that is followed. Confirmed has, for each tenant that a standby wants, up to where
 	// deletions need not be kept for it.
@@ -194,6 +196,13 @@ func (s *state) changeRegions(c RegionChange) error {
 		}
 	case c.Retire != nil:
 		s.retire(*c.Retire)
+	case c.Edited != nil:
+		for id, item := range c.Edited {
+			if s.Tenants[id].Region.Followed {
+				s.editRegion(id, func(r *tenant.Region) { r.Edits = r.Edits.With(s.sentAt, item) })
+				s.measure(id)
+			}
+		}
 	case s.Link == nil || s.Link.Cluster != c.Peer:
 		return invalid("this cluster no longer follows that one")
 	case c.Begin != nil:

@@ -52,9 +52,11 @@ const Step = ({ title, done, children }: { title: string; done?: string | false;
   </Panel>
 );
 
-async function makeToken(tenant: string): Promise<string> {
-  const body = JSON.stringify({ name: "agents", scopes: ["write"] });
-  return (await (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json()).token;
+type Made = { token: string; expires_at?: number };
+
+async function makeToken(tenant: string): Promise<Made> {
+  const body = JSON.stringify({ name: "agents", scopes: ["write"], at_most_as_maker: true });
+  return (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json();
 }
 
 function MissingScopes() {
@@ -71,7 +73,8 @@ function MissingScopes() {
 
 function SendData({ pack }: { pack: Pack }) {
   const agent = param("agent") in pack.agents ? param("agent") : "prometheus";
-  const [secret, setSecret] = useState("");
+  const [made, setMade] = useState<Made>();
+  const secret = made?.token;
   const { run, busy, failure } = useAction();
   const { value: hosts } = useHosts({ limit: "1" });
   return (
@@ -85,11 +88,12 @@ function SendData({ pack }: { pack: Pack }) {
           ))}
         </div>
         {pack.needs_token && !secret && (
-          <button class="primary token" disabled={busy} onClick={() => run(makeToken, setSecret)}>
+          <button class="primary token" disabled={busy} onClick={() => run(makeToken, setMade)}>
             Make a token for the agents
           </button>
         )}
         {secret && <span class="muted">The script has the new token, which is shown only until you leave.</span>}
+        {made?.expires_at && <span>It expires with your token, on {new Date(made.expires_at).toLocaleString()}.</span>}
       </div>
       <Refused failure={failure} />
       <pre class="script">{pack.agents[agent].replaceAll(tokenMark, secret || tokenMark)}</pre>
