@@ -35,8 +35,7 @@ const (
 	// if it answers. That leaves time for the rest of an answer within ten seconds, and in an outage within one.
 	outageWait, stallWait, electionWait = 900 * time.Millisecond, 4 * time.Second, 6 * time.Second
 
-	snapshotTimeout = 30 * time.Second
-	retryAfter      = 25 * time.Millisecond
+	retryAfter = 25 * time.Millisecond
 	// A node that has received changes pauses this long for each member before it polls again. However large the
 	// cluster and however many the changes, the replicas then answer at most 2,000 polls a second.
 	pausePerMember = 500 * time.Microsecond
@@ -121,6 +120,16 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrConflict, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked, tenant.ErrSuspended or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	return c.apply(ctx, change, change.Configure != nil && change.Configure.ByTenant)
+}
+
+// apply takes byClient for a Configure that must not make more tenants than there is memory for.
+func (c *Catalog) apply(ctx context.Context, change Change, byClient bool) error {
+	if byClient {
+		if err := c.checkNewTenant(change.Configure); err != nil {
+			return err
+		}
+	}
 	if change.Configure != nil {
 		if err := change.Configure.Overrides.CheckPatterns(); err != nil {
 			return invalid("%v", err)
@@ -146,6 +155,9 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		})
 		if !c.Versions().Current.WritesV11() {
 			a.At = c.cfg.Clock.Now().UnixMilli()
+			if byClient {
+				a.MostTenants = read(c, (*state).mostTenants)
+			}
 		}
 		entry, err := json.Marshal(a)
 		if err != nil {
@@ -272,24 +284,6 @@ func (c *Catalog) JSON(ctx context.Context) ([]byte, error) {
 	return c.encodings.join(ctx, func() ([]byte, error) { return c.Snapshot().encode() })
 }
 
-// EnsureTenant returns a tenant, which it creates if there is none.
-func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
-	if t, ok := c.Tenant(id); ok {
-		return t, nil
-	}
-	if err := tenant.CheckID(id); err != nil {
-		return nil, invalid("%v", err)
-	}
-	if err := c.Apply(ctx, Change{Configure: &Configure{Tenant: id}}); err != nil {
-		return nil, err
-	}
-	t, ok := c.Tenant(id)
-	if !ok {
-		return nil, ErrBeingDeleted
-	}
-	return t, nil
-}
-
 // PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow, Exempt and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup, ifMatch *string) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
@@ -332,7 +326,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrSuspended, ErrOtherRun, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
+	for _, err := range []error{ErrConflict, ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked, tenant.ErrSuspended, ErrOtherRun, ErrTooManyTenants, tenant.ErrLearnedFull, tenant.ErrTooManyTagKeys} {
 		if reason == err.Error() {
 			return err
 		}
@@ -367,31 +361,6 @@ func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, ti
 		return rep, c.fetchSnapshot(ctx, with, methodSnapshot, rep.Version)
 	}
 	return rep, c.applyChanges(rep)
-}
-
-// fetchSnapshot replaces this copy by another node's whole catalog, if that is newer. It fetches one at a time, and
-// none if the copy has reached the wanted version meanwhile.
-func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc.Method, wanted uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	select {
-	case c.fetching <- struct{}{}:
-		defer func() { <-c.fetching }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if c.Version() >= wanted {
-		return nil
-	}
-	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, method, nil)
-	if err != nil {
-		return err
-	}
-	s, err := decodeState(data)
-	if err == nil {
-		c.replace(s)
-	}
-	return err
 }
 
 // Adopt replaces this copy by a snapshot of the same cluster's catalog, if that is newer.
