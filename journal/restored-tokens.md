@@ -45,7 +45,7 @@ A write costs one more look-up of its tenant, which is 40 ns. If 30,000 tenants 
 
 ## What it does not do
 
-The first write stands for all of a tenant's senders. A second site that comes more than a retry horizon later pages. Waiting for each write token would tell more, but one that nobody uses would then hold its tenant for two hours.
+The first write stood for all of a tenant's senders, until restores came to [await each site](a-restore-awaits-each-site.md). Waiting for each write token would tell more, but one that nobody uses would then hold its tenant for two hours.
 
 ## A second look
 

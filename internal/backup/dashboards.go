@@ -58,6 +58,13 @@ func (r *restore) saveDashboards(ctx context.Context, t *tenant.Tenant, texts ma
 	if len(texts) == 0 {
 		return nil
 	}
+	toCome := catalog.Sums{}
+	for id, text := range texts {
+		toCome[catalog.DashboardItem(id)] = xxh3.HashString(dashboard.ETagOf(text))
+	}
+	if err := r.saveLoading(ctx, t.ID, toCome); err != nil {
+		return err
+	}
 	present, err := r.dashboardsHere(ctx, t.ID)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/release"
@@ -52,6 +53,8 @@ type lineage struct {
 	baseline catalog.Sums
 	// baselineAt is when the backup of that baseline began, or 0.
 	baselineAt int64
+	// loading is the baseline's.
+	loading []catalog.Loading
 }
 
 func (here target) lineageOf(id string, backup Manifest) lineage {
@@ -75,7 +78,7 @@ func (here target) lineageOf(id string, backup Manifest) lineage {
 		l.follows = true
 	case known && base.Cluster == source:
 		l.follows = taken <= base.Version && (base.Began == 0 || backup.Began.UnixMilli() <= base.Began)
-		l.baseline, l.baselineAt = catalog.Sums{}, base.Began
+		l.baseline, l.baselineAt, l.loading = catalog.Sums{}, base.Began, base.Loading
 		maps.Copy(l.baseline, base.Sums)
 	}
 	return l
@@ -95,7 +98,12 @@ type edition struct {
 func (l lineage) isEdited(item catalog.Item, here, backup edition, backupBegan int64) bool {
 	based, hasBase := l.baseline[item]
 	isDated := here.savedAt != 0
+	wasRestored := func(older catalog.Loading) bool {
+		return isDated && older.Sums[item] == here.sum && older.Began <= backupBegan
+	}
 	switch {
+	case !l.follows && slices.ContainsFunc(l.loading, wasRestored):
+		return false
 	case l.isSame && isDated && here.savedAt < backup.savedAt:
 		return false
 	case hasBase && here.sum == based && l.baselineAt != 0 && backup.savedAt > l.baselineAt:
@@ -210,7 +218,8 @@ func (r *restore) saveBaseline(ctx context.Context, id string) error {
 }
 
 // saveSettingsBaseline must follow the loading of a tenant's settings at once. From then on a setting that differs counts as
-// an edit, also for the next run of this restore. All else is judged as before, since the tenant has yet to get that.
+// an edit, also for the next run of this restore. All else is judged as before, since the tenant has yet to get that, unless
+// it is as this backup has it. So this must also precede the rule groups and the pager, and saveLoading the dashboards.
 func (r *restore) saveSettingsBaseline(ctx context.Context, id string) error {
 	l := r.lineages[id]
 	if l.isSame || l.follows {
@@ -224,13 +233,47 @@ func (r *restore) saveSettingsBaseline(ctx context.Context, id string) error {
 	base.Sums, base.Earlier = catalog.Sums{}, nil
 	maps.Copy(base.Sums, l.baseline)
 	maps.DeleteFunc(base.Sums, func(item catalog.Item, _ uint64) bool { return item.IsSetting() })
+	toCome := catalog.Sums{}
 	for item, sum := range r.Catalog.SumsOf(id) {
 		if item.IsSetting() {
 			base.Sums[item] = sum
+		} else {
+			toCome[item] = sum
 		}
 	}
-	r.note(func() { maps.Copy(base.Sums, r.baselines[id]) })
+	r.note(func() {
+		maps.Copy(base.Sums, r.baselines[id])
+		base = r.withLoading(base, toCome)
+		r.interim[id] = base
+	})
 	return r.putBaseline(ctx, id, base)
+}
+
+// saveLoading adds some items that are about to be stored to a tenant's baseline, so that no later restore takes them for edits.
+func (r *restore) saveLoading(ctx context.Context, id string, toCome catalog.Sums) error {
+	var base catalog.Baseline
+	var isInterim bool
+	r.note(func() { base, isInterim = r.interim[id] })
+	if !isInterim {
+		return nil
+	}
+	return r.putBaseline(ctx, id, r.withLoading(base, toCome))
+}
+
+func (r *restore) withLoading(base catalog.Baseline, toCome catalog.Sums) catalog.Baseline {
+	const mostStopped = 8
+	if len(toCome) == 0 || r.here.Versions.Current.WritesV11() {
+		return base
+	}
+	own := catalog.Loading{Began: r.Began.UnixMilli(), Sums: maps.Clone(toCome)}
+	base.Loading = slices.DeleteFunc(slices.Clone(base.Loading), func(earlier catalog.Loading) bool {
+		if earlier.Began == own.Began {
+			maps.Copy(own.Sums, earlier.Sums)
+		}
+		return earlier.Began == own.Began
+	})
+	base.Loading = append(base.Loading[max(0, len(base.Loading)+1-mostStopped):], own)
+	return base
 }
 
 func (r *restore) putBaseline(ctx context.Context, id string, base catalog.Baseline) error {

@@ -53,7 +53,7 @@ func (r *restore) restoreMark(ctx context.Context, t *tenant.Tenant) error {
 			}
 			at = max(at, r.recoveredAt[t.ID], t.LatestLoss(), t.Region.LostAt, ownLoss)
 		})
-		if t.HasGap() {
+		if t.HasGap() || t.IsHalfRestored() {
 			at = max(at, r.Began.UnixMilli())
 		}
 		if gap, ok := t.GapSinceBackup(); ok && !t.Settings.AcceptsLoss(gap.At) {

@@ -84,6 +84,8 @@ type restore struct {
 	done Restored
 	// baselines has, by tenant, the sums that the backup's catalog does not give.
 	baselines map[string]catalog.Sums
+	// interim has the baselines that saveSettingsBaseline has saved.
+	interim map[string]catalog.Baseline
 	// suspended has the tenants whose retention_rules wait for their rule groups.
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
@@ -207,7 +209,7 @@ func (r *restore) replayAll(ctx context.Context, partitions int, progress Progre
 }
 
 func (r *restore) plan() (err error) {
-	r.baselines = map[string]catalog.Sums{}
+	r.baselines, r.interim = map[string]catalog.Sums{}, map[string]catalog.Baseline{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
 	r.reaches, r.sources = map[string]reach{}, map[string]tenant.SourceState{}

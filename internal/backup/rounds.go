@@ -52,10 +52,14 @@ func (r *restore) finishDue(ctx context.Context) error {
 	} else if err := r.describeSources(ctx); err != nil {
 		return err
 	}
-	return r.eachTenant(ctx, func(ctx context.Context, t *tenant.Tenant) error {
+	err := r.eachTenant(ctx, func(ctx context.Context, t *tenant.Tenant) error {
 		if !r.isDue(t) {
 			return nil
 		}
 		return r.finish(ctx, t)
 	})
+	if err != nil {
+		return err
+	}
+	return r.noteLoaded(ctx)
 }

@@ -35,7 +35,8 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(marked, sendersAtOnce) {
-		changes = append(changes, catalog.AdoptSenders{Mark: some, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
+		loading := slices.DeleteFunc(slices.Clone(some), func(id string) bool { return r.lineages[id].follows })
+		changes = append(changes, catalog.AdoptSenders{Mark: some, Loading: loading, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
 	}
 	if r.marksGap() && !r.namesTenants() {
 		changes = append(changes, catalog.AdoptSenders{MarkOthers: true, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
@@ -83,6 +84,21 @@ func (r *restore) describeSources(ctx context.Context) error {
 		if r.marksGap() && len(sources) > 0 {
 			changes = append(changes, catalog.AdoptSenders{Sources: sources, MissingFrom: r.Began.UnixMilli()})
 		}
+	}
+	return r.adopt(ctx, changes)
+}
+
+// noteLoaded ends the mark of this round's tenants. It must follow restoreMark, which keeps one for the points that were left out.
+func (r *restore) noteLoaded(ctx context.Context) error {
+	var loaded []string
+	for _, t := range r.dueOf(r.tenants) {
+		if r.here.Tenants[t.ID].Awaiting.Loading != 0 && r.marksGap() {
+			loaded = append(loaded, t.ID)
+		}
+	}
+	var changes []catalog.AdoptSenders
+	for some := range slices.Chunk(loaded, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Loaded: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	return r.adopt(ctx, changes)
 }

@@ -56,6 +56,10 @@ func (r *read) noteLosses(minT, maxT int64) {
 
 // noteGapSinceBackup leaves rules alone, which wait for a restored tenant's senders, and then hold their alerts for the gap.
 func (r *read) noteGapSinceBackup(t *tenant.Tenant, minT, maxT int64) {
+	if at := t.Awaiting.Loading; t.IsHalfRestored() && !r.options.Background && minT <= at+scan.FurthestAhead.Milliseconds() {
+		r.uncopied = cmp.Or(r.uncopied, fmt.Sprintf("incomplete: the tenant's restore has not ended; if it has stopped, run it again, "+
+			"or an administrator ends this mark by setting loss_accepted_until=%d", at/1000))
+	}
 	gap, ok := t.GapSinceBackup()
 	if !ok || r.options.Background || minT > gap.To || r.cutoff() > gap.To || r.acceptsLoss(gap.At) {
 		return

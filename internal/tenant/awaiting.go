@@ -17,6 +17,8 @@ type Awaiting struct {
 	Marked bool `json:"marked,omitempty"`
 	// Promoted says that the tenant was a standby until Since, so that its rules go on from about MissingFrom, with their alerts.
 	Promoted bool `json:"promoted,omitempty"`
+	// Loading, from cluster version 12, is when a restore last began that has yet to load all of the backup's points.
+	Loading int64 `json:"loading,omitempty"`
 	// Source is kept from cluster version 12. AllBack is when as many of its Sites had been heard here.
 	Source  SourceState `json:"source,omitzero"`
 	AllBack int64       `json:"all_back,omitempty"`
@@ -53,6 +55,11 @@ func (t *Tenant) AwaitedUntil() (until int64, areBack bool) {
 		until = min(until, a.Released)
 	}
 	return until, areBack
+}
+
+// IsHalfRestored reports whether the tenant lacks points of its backup that have been neither loaded nor given up.
+func (t *Tenant) IsHalfRestored() bool {
+	return t.Awaiting.Loading != 0 && !t.Settings.AcceptsLoss(t.Awaiting.Loading)
 }
 
 // GapSinceBackup returns the span of which a restored tenant may lack points. Its source may have taken them from the

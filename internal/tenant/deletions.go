@@ -5,7 +5,8 @@ package tenant
 type Deletions struct {
 	// Steps rises before a deletion hides any point, and again once it has hidden all.
 	Steps uint64 `json:"steps"`
-	// Asked, from cluster version 12, counts those that have begun, but for the retention rules'.
+	// Asked, from cluster version 12, counts those that have begun, but for the retention rules'. A retention that is removed or
+	// lengthened counts as one.
 	Asked uint64 `json:"asked,omitempty"`
 	// Last is the ID of the latest to begin.
 	Last uint64 `json:"last"`

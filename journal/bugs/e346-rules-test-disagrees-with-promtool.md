@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-`rules test` fails tests that pass in promtool. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -28,3 +22,11 @@ An outside test of f5a61808 found it, on the unchanged programs.
 ## The same mistake elsewhere
 
 Nothing else differed in 180 further cases, but for empty annotations and labels, where Tidemark is the tidier. Let a later entry replace an earlier one, or refuse it by name. Compare with promtool in CI, on tests whose expectations are empty, so that both print what they got.
+
+## The fix
+
+A later entry of `input_series` takes the place of an earlier one. A new alert's `ActiveAt` is now a millisecond ahead, like the rest of its state.
+
+## The test
+
+`TestRulesTestAgreesWithPromtoolOnRepeatedSeriesAndTheAgeOfAlerts`, whose file promtool passes too. CI does not run promtool on it.

@@ -2,12 +2,6 @@
 
 Area: Storage, backups and imports
 
-**This bug is open.**
-
-## Known issue
-
-"Get started" cannot be followed with a token that expires. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -26,3 +20,11 @@ Sure. `printAgent` (cli/starter.go) always asks for a token without an expiry, a
 ## The same mistake elsewhere
 
 By the code, the UI's Get started page sends the same request (`makeToken` in web/src/start/start.tsx). `token create --expires-in 90d` by a maker of 90 days is refused too, by seconds. Let a request ask for the longest life that its maker allows, and say when the agents' token will expire.
+
+## The fix
+
+A request for a token may say `at_most_as_maker`, and then gets the longest life that its maker allows. `tidemark starter agent` and the Get started page do, and say when the agents' token expires. `token create` still refuses a longer life than its maker's, and names the date.
+
+## The test
+
+`TestTheAgentsTokenOfAMakerThatExpiresEndsWithIt`. No test has the page's new line.

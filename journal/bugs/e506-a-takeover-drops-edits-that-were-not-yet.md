@@ -10,7 +10,7 @@ Cause: Old disks and recoveries
 
 ## Known issue
 
-A takeover still drops some of what the old cluster acknowledged and was not copied: the deletion of a dashboard or of a tenant, and the items that were edited there after the promotion. A token whose revocation was not copied keeps all its scopes until the old cluster returns.
+A takeover still drops some of what the old cluster acknowledged and was not copied: the deletion of a tenant, and the settings, rules and pager that were edited there after the promotion. A token whose revocation was not copied keeps all its scopes until the old cluster returns.
 
 ## How it showed
 
@@ -28,8 +28,10 @@ The fill copied only samples, and a yield wiped the old cluster's list of deleti
 
 ## What is fixed
 
-The answer to a yield has the old cluster's deletions of series, its revocations, its new tokens, and the settings, rule groups and pager that people have edited. The promoted tenant takes those, with the silences and dashboards, unless it has had the same item edited. [What a takeover keeps](../what-a-takeover-keeps.md) says why edits after the promotion, and a tenant's deletion, stay behind. A dashboard's deletion leaves no record to go by.
+The answer to a yield has the old cluster's deletions of series, its revocations, its new tokens, and the settings, rule groups and pager that people have edited. The promoted tenant takes those, with the silences and dashboards, unless it has had the same item edited. [What a takeover keeps](../what-a-takeover-keeps.md) says why edits after the promotion, and a tenant's deletion, stay behind.
+
+A dashboard's deletion left no record to go by, and its absence could be a loss. So a followed tenant now notes the deletion among its edits in the catalog first, which makes it need the catalog. A dashboard that was saved in the old cluster after the promotion is taken too, unless it has been saved or deleted in the new one.
 
 ## The tests
 
-`TestAPromotedTenantEndsWithTheEditsOfBothClusters`, `TestATakeoverKeepsTheSilencesAndDashboardsThatWereNotCopied` and `TestTwoRegionsEndAsOneThatNeverFails`. `TestATakeoverKeepsTheDeletionOfADashboard` shows what is left.
+`TestAPromotedTenantEndsWithTheEditsOfBothClusters`, `TestATakeoverKeepsTheSilencesAndDashboardsThatWereNotCopied` and `TestTwoRegionsEndAsOneThatNeverFails`. `TestATakeoverKeepsTheDeletionOfADashboard` has the dashboards, and `TestATakeoverKeepsARuleGroupThatTheOldClusterTookAfterThePromotion` shows what is left.

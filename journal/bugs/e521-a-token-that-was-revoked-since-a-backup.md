@@ -10,7 +10,7 @@ Cause: Rights
 
 ## Known issue
 
-A token that was revoked since can write again, until somebody revokes it again. L11 names only samples. No test shows it yet.
+A token that was revoked since can write again, until somebody revokes it again. L11 names only samples.
 
 ## How it showed
 
@@ -19,3 +19,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** An ordinary fault: a restore or recovery
 - **Promise:** A4
 - **Source:** `docs/backup.md`, "Tokens"; `journal/restored-tokens.md`
+
+## The marked test
+
+`TestATokenThatWasRevokedSinceABackupCannotWriteAfterItsRestore`.

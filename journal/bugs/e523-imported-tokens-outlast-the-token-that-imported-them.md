@@ -2,16 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-Harm: Access
-
-Cause: Rights
-
-**This bug is open.**
-
-## Known issue
-
-A leaked `admin` token can bring in tokens by the route that a restore uses. They keep the makers and lives that it claims for them, and go on working after it is revoked. No test shows it yet.
-
 ## How it showed
 
 An outside review of f5a61808 found it in the journal, the manual and the code.
@@ -20,8 +10,16 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Promise:** A13
 - **Source:** `docs/security.md`, "Limits of all this"
 
-## What has been fixed
+## The first half
 
 A token from `POST /admin/tokens/import` has the caller as its maker, and cannot outlast it (`TestNoTokenOutlastsTheOneThatMakesOrImportsIt`).
 
-That leaves `POST /admin/backup/senders`. Making its caller the maker would suspend every restored sender when the operator revokes the token that did the restore, and would lose the restored tokens' own makers.
+## The fix
+
+That left `POST /admin/backup/senders`. Making its caller the maker would lose the restored tokens' own makers. So the caller becomes their *voucher*, a second maker, and revoking either suspends them. Whoever confirms or adopts a token takes the voucher's place, and the nodes' admin token leaves none. So after the manual's steps, revoking the token that ran the restore suspends nobody.
+
+A token that expires can restore none that would outlast it. [`follow`](g440-a-followed-clusters-tokens-outlast-who-ran-follow.md) is another way in.
+
+## The test
+
+`TestARestoredTokenWorksOnlyWhileItsVoucherDoes` and `TestNoTokenOutlastsTheOneThatMakesOrImportsIt`.

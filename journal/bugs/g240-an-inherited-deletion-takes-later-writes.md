@@ -14,7 +14,7 @@ The deletion was bounded by its own time, on the guess that older points here ar
 
 While a gap is open, each batch that is not a rule's is stamped with the tenant's term, and its partition notes the oldest timestamp. An inherited deletion stops short of that. If it is cut short, the gap and its mark stay, and `status` says what to do.
 
-The shard's own record of how far back writes reach would not do, since it has the copy's writes too, and is lost in a restart. [One race](e651-a-backfill-that-begins-during-an-inherited-deletion.md) is left.
+The shard's own record of how far back writes reach would not do, since it has the copy's writes too, and is lost in a restart. [One race](e651-a-backfill-that-begins-during-an-inherited-deletion.md) was fixed later.
 
 ## The tests
 

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-A restore's mark begins after the backup's watermark. No test shows it yet.
-
 ## How it showed
 
 An outside test of 83ec5e3e found it, as a hole in the fix of E503. f5a61808 marks no restore of a backup at all.
@@ -28,3 +18,13 @@ The same goes for any outage or silent site, for hours: just when a last backup 
 ## The cause
 
 Sure. `GapSinceBackup` says "from the backup's watermark", but computes `Began - lateness`. Use the tenant's watermark in the backup, as a promotion uses `Copied.Through`. A promoted tenant also warns about backfill for earlier times, and a restored one does not.
+
+## The fix
+
+The restore reads each tenant's watermark from the backup's partitions, and tells the cluster before it loads the rules. The gap begins there. Older backups have it too, but for those of one tenant. Until then [the whole tenant is marked](g343-a-half-restored-tenant-answers-short-as-complete.md).
+
+An answer about an earlier time warns that it lacks later backfill, as after a promotion. Remote read still serves it, so that an export of the restored history works.
+
+## The test
+
+`TestARestoredTenantsGapBeginsAtItsBackupsWatermark`, and the outside test's script.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-A tenant that is newer than the backup loses all, unmarked.
-
 ## How it showed
 
 An outside test of 83ec5e3e found it, as a hole in the fix of E503. f5a61808 marks no restore of a backup at all.
@@ -27,6 +17,14 @@ A tenant begins after the backup, and the cluster is lost. The restored cluster 
 
 Sure. `admitSenders` marks only the backup's tenants. A promotion of all has `UnseenUntil` for this, and a recovery `ForgottenAt`. A restore of a whole backup needs the same.
 
-## The marked test
+## The fix
 
-`TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore`.
+The restore of a whole backup or bucket into another cluster notes its time in the catalog. Until `_default` accepts that loss, answers for a name without a tenant are marked, and a tenant that is made meanwhile gets the mark of a loss. A tenant that the cluster had before the restore is taken for its own.
+
+## The test
+
+`TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore` and `TestATenantThatARestoredBackupLacksIsMarkedUntilThatIsAccepted`.
+
+## What it costs
+
+A tenant that is truly new is marked too, if nobody has accepted the loss or given `--no-gap`.

@@ -425,3 +425,18 @@ func TestATenantThatDoesNotFitHoldsUpNoOtherAtAStandby(t *testing.T) {
 	})
 	writeQuietly()
 }
+
+func TestAFollowedClustersAdministratorEndsWithWhoeverRanFollow(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "G440", "the other cluster's token still works") {
+		return
+	}
+	r := startTwoRegions(t)
+	theirs := decode[issued](t, r.old.must("POST", "/admin/tokens", `{"scopes": ["admin"]}`))
+	leaked := decode[issued](t, r.next.must("POST", "/admin/tokens", `{"scopes": ["admin"]}`))
+	r.nextShell.run(t, "follow --token "+leaked.Token+" --from-token "+adminToken+" --from "+r.linkURL, 0)
+	status := func() int { return call("GET", r.next.url+"/admin/standby", "", bearer(theirs.Token)...).status }
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, status()) })
+	r.next.must("DELETE", "/admin/tokens/"+leaked.ID, "")
+	require.NotEqual(t, http.StatusOK, status(), "the other cluster's token still works")
+}

@@ -102,7 +102,7 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	if (change.People != nil || change.Mark != nil || change.MarkOthers || change.Sources != nil) && a.catalog.Versions().Current.WritesV11() {
+	if change.NeedsV12() && a.catalog.Versions().Current.WritesV11() {
 		rest.Fail(w, http.StatusConflict, "this can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
 		return
 	}

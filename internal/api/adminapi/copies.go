@@ -41,12 +41,12 @@ func (s server) importTarget(w http.ResponseWriter, r *http.Request, id string) 
 		}
 		lostAt = max(lostAt, g.RecoveredAt)
 	}
-	deletions := []uint64{t.Deletions.Asked}
+	deletions := []any{t.Deletions.Asked}
 	if s.catalog.Versions().Current.WritesV11() {
-		deletions = append(deletions, t.Deletions.Steps)
+		deletions = append(deletions, t.Deletions.Steps, t.FormerRules) // An import may change the former rules itself.
 	}
 	facts, _ := json.Marshal([]any{ // All of these are stored as JSON.
-		s.uidOf(t), lostAt, deletions, t.FormerRules, t.Settings.HAReplicaLabel, t.Settings.MetricRelabelConfigs,
+		s.uidOf(t), lostAt, deletions, t.Settings.HAReplicaLabel, t.Settings.MetricRelabelConfigs,
 	})
 	rest.JSON(w, http.StatusOK, ImportTarget{id, fmt.Sprintf("%.16x", sha256.Sum256(facts))})
 }

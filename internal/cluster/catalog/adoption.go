@@ -27,6 +27,9 @@ type AdoptSenders struct {
 	// It follows their Await, if they have one.
 	Mark  []string `json:"mark,omitempty"`
 	NoGap bool     `json:"no_gap,omitempty"`
+	// Loading goes with Mark, and has those of its tenants that have yet to get the backup's points. Loaded has some that have got them.
+	Loading []string `json:"loading,omitempty"`
+	Loaded  []string `json:"loaded,omitempty"`
 	// MarkOthers, from cluster version 12, does the same for the names that the backup lacks. See Snapshot.Unrestored.
 	MarkOthers bool `json:"mark_others,omitempty"`
 	// Sources, from cluster version 12, has what the backup's partitions show of some tenants. It follows their Mark.
@@ -38,6 +41,11 @@ type AdoptSenders struct {
 	People RevokedPeople `json:"people,omitempty"`
 	// Open ends Snapshot.AwaitsSettings.
 	Open bool `json:"open,omitempty"`
+}
+
+// NeedsV12 reports whether the change cannot be made before cluster version 12.
+func (c AdoptSenders) NeedsV12() bool {
+	return len(c.People)+len(c.Mark)+len(c.Loading)+len(c.Loaded)+len(c.Sources) > 0 || c.MarkOthers
 }
 
 // Unrestored says that a whole cluster was restored At some time, and may have made tenants after its backup Began. Until the default
@@ -62,6 +70,12 @@ func (s *state) awaitAndMark(c AdoptSenders) {
 			}
 		}
 		a.Marked = !c.NoGap
+	})
+	s.noteAwaiting(c.Loading, func(a *tenant.Awaiting) { a.Loading, s.retentionsVersion = c.At, s.Version })
+	s.noteAwaiting(c.Loaded, func(a *tenant.Awaiting) {
+		if a.MissingFrom <= c.MissingFrom || a.Promoted { // An older backup lacks points of the newer one.
+			a.Loading = 0
+		}
 	})
 	for _, id := range c.Mark {
 		if at := s.Tenants[id].Region.LostAt; at != 0 && at == s.Unrestored.At {

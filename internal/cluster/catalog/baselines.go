@@ -23,11 +23,19 @@ type Baseline struct {
 	// Since is this catalog's version when it went on from that.
 	Since uint64 `json:"since,omitempty"`
 	Sums  Sums   `json:"sums,omitempty"`
+	// Loading, from cluster version 12, has the items that restores which have not ended may have stored since.
+	Loading []Loading `json:"loading,omitempty"`
 	// Inherited says that it is the template's, so no restore has left it for this tenant.
 	Inherited bool `json:"inherited,omitempty"`
 	// Earlier are the baselines that later recoveries have replaced, the newest first. Each recovery leaps over versions
 	// that the catalog never had, so a backup's being older than the last one does not say that the catalog has seen it.
 	Earlier []Baseline `json:"earlier,omitempty"`
+}
+
+// Loading has some items of the backup that Began at a time.
+type Loading struct {
+	Began int64 `json:"began"`
+	Sums  Sums  `json:"sums"`
 }
 
 // mostEarlierBaselines is how many more recoveries may come between a recovery and its restore.
@@ -61,7 +69,7 @@ func (s Snapshot) latestBaseline(id string) (_ Baseline, known bool) {
 		return base, true
 	}
 	base, known := s.Baselines[tenant.Template]
-	base.Sums, base.Inherited, base.Earlier = nil, true, slices.Clone(base.Earlier)
+	base.Sums, base.Loading, base.Inherited, base.Earlier = nil, nil, true, slices.Clone(base.Earlier)
 	for i := range base.Earlier {
 		base.Earlier[i].Sums, base.Earlier[i].Inherited = nil, true
 	}

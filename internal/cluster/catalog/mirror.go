@@ -62,7 +62,8 @@ func (c *Catalog) Documents(wanted func(id string) bool) []Document {
 			d := Document{Groups: s.RuleGroups[id], Pager: s.Pagers[id], Deleted: t.Region.Deleted, Of: t}
 			d.Profile = Profile{
 				Tenant: id, Term: t.Region.Term, LostAt: lostAt(t), Settings: &t.Settings, Tokens: tokens[id],
-				Seed: t.Seed(s.InitialCluster.Cluster.Seed), GapAt: max(t.Region.PromotedAt, t.Region.PeerGapAt), Handover: t.Handover(),
+				Seed: t.Seed(s.InitialCluster.Cluster.Seed), Handover: t.Handover(),
+				GapAt:  max(t.Region.PromotedAt, t.Region.PeerGapAt, t.Awaiting.Loading),
 				Record: TenantRecord{Overrides: record.Overrides, Generation: record.Generation}.withNotesOf(record), Born: t.Region.Born,
 			}
 			if (s.UnconfirmedRetentions || !t.Settings.AcceptsLoss(s.RecoveredAt)) && !t.IsMended(s.RecoveredAt) {

@@ -178,6 +178,9 @@ func (s *state) noteFormerRules(before *tenant.Tenant, c Configure) {
 		record.FormerRules = record.FormerRules.With(tenant.FormerRule{DeletedBefore: c.At - before.Settings.Retention().Milliseconds()})
 		record.Expiring = false
 	}
-	t.FormerRules, t.Expiring = record.FormerRules, record.Expiring
+	if !slices.Equal(record.FormerRules, t.FormerRules) && !s.Versions.Current.WritesV11() {
+		record.Deletions.Asked++
+	}
+	t.FormerRules, t.Expiring, t.Deletions = record.FormerRules, record.Expiring, record.Deletions
 	s.Tenants[t.ID], s.tenants[t.ID] = record, &t
 }
