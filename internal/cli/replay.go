@@ -102,6 +102,9 @@ func (c *invocation) replay(paths []string, external externalLabelsFlag, from, t
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(c.log, "warning: %q\n", warning)
 	}
+	if err == nil && r.HasSecondWriters() {
+		return attention("some windows went by one of a series' several senders, as live rules do")
+	}
 	return err
 }
 

@@ -240,3 +240,13 @@ func TestAnExportAndItsImportKeepASecondWriterApart(t *testing.T) {
 	require.Equal(t, 11, pointsIn(t, n, "copy", `requests_total{__replica__=""}[1h]`))
 	require.Equal(t, 9, pointsIn(t, n, "copy", `requests_total{__replica__=~"second-writer-.+"}[1h]`))
 }
+
+// G344.
+func TestAReplayGoesOnPastASecondWriter(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	likenesses()["versions"].takeTurns(t, n, time.Now().Unix()-300, 0, 150)
+	dir := saveFolder(t, map[string]string{"r.yml": "groups: [{name: g, interval: 1m, rules: [{record: senders, expr: count(requests_total)}]}]"})
+	shell{node: n, dir: dir}.run(t, "rules replay r.yml --from 10m --record", 3, "several senders write one series")
+	require.GreaterOrEqual(t, pointsIn(t, n, "default", "senders[1h]"), 2)
+}

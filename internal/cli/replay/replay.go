@@ -3,7 +3,8 @@
 // It runs in the client, so it has no rights and no limits but those of the queries and writes that it makes.
 //
 // Invariants:
-//   - Each window is judged by the ruler's own code, on a complete answer, behind the watermark.
+//   - Each window is judged by the ruler's own code, on a complete answer, behind the watermark. Of a series with several
+//     writers it sees one at a time, as the ruler does.
 //   - An alerting rule writes nothing. A recording rule adds no point where its series has one within the interval, so
 //     it stops short of what the live rule has recorded, and can be run again.
 //   - Nothing is recorded from input that has expired, or that the replay has left out.

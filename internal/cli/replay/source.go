@@ -69,12 +69,19 @@ func (r *Replay) ask(ctx context.Context, expr string, g grid, more url.Values) 
 	}
 	maps.Copy(form, more)
 	form.Set("query", expr)
-	form.Set("partial_response", "false")
 	form.Set("resolution", "raw")
-	var body []byte
-	err := client.Retry(ctx, patience, nil, func() (err error) {
-		body, err = r.Cluster.Send(ctx, http.MethodPost, path, []byte(form.Encode()),
-			"Content-Type", "application/x-www-form-urlencoded", "Cache-Control", "no-store")
+	var got answer
+	err := client.Retry(ctx, patience, nil, func() error {
+		form.Set("partial_response", "false")
+		err := r.post(ctx, path, form, &got)
+		if err == nil || !strings.Contains(err.Error(), secondWriters) {
+			return err
+		}
+		// That mark lasts, and the ruler goes by the same answer.
+		form.Set("partial_response", "true")
+		if err = r.post(ctx, path, form, &got); err == nil && slices.ContainsFunc(got.Warnings, isOtherwiseIncomplete) {
+			err = errors.New(strings.Join(got.Warnings, "; "))
+		}
 		return err
 	})
 	if client.StatusOf(err) == http.StatusUnprocessableEntity {
@@ -83,23 +90,44 @@ func (r *Replay) ask(ctx context.Context, expr string, g grid, more url.Values) 
 	if err != nil {
 		return nil, nil, err
 	}
-	var answer struct {
-		Data struct {
-			ResultType common.ValueType
-			Result     json.RawMessage
-		}
-		Warnings []string
+	all, err := decodeResults(got.Data.ResultType, got.Data.Result)
+	return all, got.Warnings, err
+}
+
+type answer struct {
+	Data struct {
+		ResultType common.ValueType
+		Result     json.RawMessage
 	}
-	if err := json.Unmarshal(body, &answer); err != nil {
-		return nil, nil, err
+	Warnings []string
+}
+
+func (r *Replay) post(ctx context.Context, path string, form url.Values, got *answer) error {
+	body, err := r.Cluster.Send(ctx, http.MethodPost, path, []byte(form.Encode()),
+		"Content-Type", "application/x-www-form-urlencoded", "Cache-Control", "no-store")
+	if *got = (answer{}); err != nil {
+		return err
+	} else if err := json.Unmarshal(body, got); err != nil {
+		return client.Permanent{Err: err}
 	}
-	all, err := decodeResults(answer.Data.ResultType, answer.Data.Result)
-	return all, answer.Warnings, err
+	return nil
+}
+
+// secondWriters begins the mark of an answer that is incomplete for no other reason.
+const secondWriters = "incomplete: several senders write one series"
+
+func isOtherwiseIncomplete(warning string) bool {
+	return strings.HasPrefix(warning, "incomplete:") && !strings.HasPrefix(warning, secondWriters)
+}
+
+// HasSecondWriters reports whether some windows were judged on one writer's points of a series that had several.
+func (r *Replay) HasSecondWriters() bool {
+	return slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.HasPrefix(w, secondWriters) })
 }
 
 // noteWarnings keeps those that say that data is missing.
 func (r *Replay) noteWarnings(warnings []string) {
-	for _, kind := range []string{"expired:", "rejected:"} {
+	for _, kind := range []string{"expired:", "rejected:", secondWriters} {
 		isOfKind := func(w string) bool { return strings.HasPrefix(w, kind) }
 		if i := slices.IndexFunc(warnings, isOfKind); i >= 0 && !slices.ContainsFunc(r.Warnings, isOfKind) {
 			r.Warnings = append(r.Warnings, warnings[i])
