@@ -23,3 +23,4 @@ While a site is lacking, the tenant gets `TidemarkSourceSilent`, and alerts on t
 - If a site has been retired since the backup, or the new cluster cannot tell the sites apart, aggregates and alerts on missing data wait for a release, or two hours.
 - No alert starts for lack of samples in the windows of the wait. So a host that dies and returns meanwhile is only named in the notice. That time used to be 90 s.
 - A site that is new since the backup can stand in for one that is missing.
+- A partition's leader saves its documents in the bucket again when such a count changes, once in ten seconds at most. That was not measured.

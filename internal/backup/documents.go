@@ -23,6 +23,8 @@ type documents struct {
 	HasHead bool `json:"has_head,omitempty"`
 	// RecoveredAt is the time of the partition's latest recovery.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
+	// Sites is as in tenant.SourceState, for the tenants whose first partition this is.
+	Sites map[string]int `json:"sites,omitempty"`
 	// Origin is stored from cluster version 2.
 	Origin *origin `json:"origin,omitempty"`
 }
@@ -159,9 +161,12 @@ func (d documents) add(orphans documents) {
 	maps.Copy(d.Origin.Generations, orphans.Origin.Generations)
 }
 
-// replayDocuments restores some tenants' dashboards and silences from a partition's copy.
+// replayDocuments restores some tenants' dashboards and silences from a partition's copy, and notes their sites.
 func (r *bucketRestore) replayDocuments(ctx context.Context, docs documents, users []*tenant.Tenant) error {
 	for _, t := range users {
+		if docs.areOf(t) {
+			r.noteSource(t.ID, tenant.SourceState{Sites: docs.Sites[t.ID]})
+		}
 		if !docs.areOf(t) || len(docs.Dashboards[t.ID])+len(docs.Silences[t.ID]) == 0 {
 			continue
 		}

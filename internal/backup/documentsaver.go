@@ -85,20 +85,25 @@ type holdings struct {
 	generations        map[string]uint64
 	hasBlocks, hasHead bool
 	recoveredAt        int64
+	sites              map[string]int
 }
 
 func (h holdings) equal(other holdings) bool {
 	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
 		maps.Equal(h.generations, other.generations) && h.hasBlocks == other.hasBlocks &&
-		h.hasHead == other.hasHead && h.recoveredAt == other.recoveredAt
+		h.hasHead == other.hasHead && h.recoveredAt == other.recoveredAt && maps.Equal(h.sites, other.sites)
 }
 
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
-		hasBlocks: r.Shard().HasBlocks(), hasHead: r.Shard().HasHead(), recoveredAt: r.RecoveredAt(),
+		hasBlocks: r.Shard().HasBlocks(), hasHead: r.Shard().HasHead(), recoveredAt: r.RecoveredAt(), sites: r.Watermark().SeveralSites(),
 	}
-	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
+	maps.DeleteFunc(h.sites, func(id string, _ int) bool {
+		t, exists := s.Catalog.Tenant(id)
+		return !exists || t.Layout.First() != r.ID()
+	})
+	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants(), slices.Collect(maps.Keys(h.sites))) {
 		if generations[id] != 0 {
 			h.generations[id] = generations[id]
 		}
@@ -208,6 +213,7 @@ func (s DocumentSaver) stillWanted(orphans documents) documents {
 func (h holdings) documents(life uint64) (documents, error) {
 	docs := newDocuments(life)
 	docs.HasBlocks, docs.HasHead, docs.RecoveredAt = h.hasBlocks, h.hasBlocks && h.hasHead, h.recoveredAt
+	docs.Sites = h.sites
 	maps.Copy(docs.Origin.Generations, h.generations)
 	for d, id := range h.dashboards {
 		text, err := dashboard.JSON(d)

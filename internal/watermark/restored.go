@@ -2,7 +2,6 @@ package watermark
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -39,11 +38,34 @@ func RestoredWait(t *tenant.Tenant, now int64) (_ Wait, lasts bool) {
 func (s *State) Sites(tenant string) (count int, latest int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	t := s.teams[tenant]
-	if t == nil {
-		return 0, 0
+	if t := s.teams[tenant]; t != nil {
+		return s.sitesOf(t)
 	}
-	first := map[string]int64{}
+	return 0, 0
+}
+
+// SeveralSites returns that count for each tenant that has more than one.
+func (s *State) SeveralSites() map[string]int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	counts := map[string]int{}
+	for id, t := range s.teams {
+		if len(t.sources) > 2 { // The first stands for all.
+			if count, _ := s.sitesOf(t); count > 1 {
+				counts[id] = count
+			}
+		}
+	}
+	return counts
+}
+
+func (s *State) sitesOf(t *team) (count int, latest int64) {
+	first, hasSites := map[string]int64{}, map[string]bool{}
+	for _, c := range t.sources {
+		if c.isSite() {
+			hasSites[c.common()] = true
+		}
+	}
 	for _, c := range t.sources {
 		if c.name == "" || c.token != "" || !c.hasSeveralHosts() || (c.isOverdue(s.Clock()) && len(c.doubts) == 0) {
 			continue
@@ -52,7 +74,7 @@ func (s *State) Sites(tenant string) (count int, latest int64) {
 		switch {
 		case c.isSite():
 			name = c.name[c.commonLength:]
-		case slices.ContainsFunc(t.sources, func(site *source) bool { return site.isSite() && (c.isNode() || site.common() == c.name) }):
+		case hasSites[c.name] || (c.isNode() && len(hasSites) > 0):
 			continue
 		case c.isNode():
 			name = "" // One sender may write to all of them.

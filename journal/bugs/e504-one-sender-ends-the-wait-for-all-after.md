@@ -2,30 +2,20 @@
 
 Area: Storage, backups and imports
 
-Harm: False pages
-
-Cause: Tools and the UI
-
-**A part of this bug is open.**
-
-## Known issue
-
-After a restore from a bucket, the first live write stands for all of a tenant's senders. A second site that returns over 90 s later pages as dead, though it has kept its samples. No test shows it yet.
-
 ## How it showed
 
-An outside review of f5a61808 found it in the journal, the manual and the code.
+The first live write stood for all of a tenant's senders, so a second site that returned over 90 s later paged as dead. An outside review of f5a61808 found it in the journal, the manual and the code.
 
 - **Takes:** An ordinary fault, after a restore or promotion
 - **Promise:** B1, D21
 - **Source:** `docs/backup.md`, "The wait for the senders"; `journal/restored-tokens.md`, "What it does not do"
 
-## What is fixed
+## The fix
 
-A backup's partitions know the tenant's sources. If there were several of more than one host, the restore tells the cluster how many, and the wait lasts until it has heard as many. [The design](../a-restore-awaits-each-site.md) has the options. A promotion [holds the alerts of each series that has not come over](../what-a-takeover-keeps.md).
+A backup's partitions know the tenant's sources, and the bucket now has their number beside the dashboards. If there were several of more than one host, the restore tells the cluster how many, and the wait lasts until it has heard as many. [The design](../a-restore-awaits-each-site.md) has the options and the costs. Senders that the old cluster could not tell apart still count as one, as they did there.
 
-A bucket has no state of the watermark, so a restore from one knows of no sites.
+A promotion [holds the alerts of each series that has not come over](../what-a-takeover-keeps.md).
 
-## The tests
+## The test
 
 `TestAfterARestoreEachSiteIsAwaited`, `TestATenantHasAsManySitesWhereverTheyWrite` and `TestARestoredTenantWaitsForItsSecondSite`.

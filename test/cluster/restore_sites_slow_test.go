@@ -3,6 +3,10 @@
 package cluster
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +17,9 @@ import (
 // E504.
 func TestARestoredTenantWaitsForItsSecondSite(t *testing.T) {
 	t.Parallel()
-	from, to, place := start(t, 1).Nodes[0], start(t, 1).Nodes[0], t.TempDir()
-	source, target := account{t, from.URL, "a"}, account{t, to.URL, "a"}
+	place, bucket := t.TempDir(), t.TempDir()
+	from := start(t, 1, "--bucket", "file://"+bucket).Nodes[0]
+	source := account{t, from.URL, "a"}
 	// watermarkAfter has some sites write, and returns what the tenant then awaits.
 	watermarkAfter := func(a account, sites ...string) string {
 		for _, site := range sites {
@@ -24,18 +29,30 @@ func TestARestoredTenantWaitsForItsSecondSite(t *testing.T) {
 	}
 	source.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 5}`)
 	source.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: Gone, expr: 'absent(up{site="us"})'}]}`)
-	// Once the watermark has passed their first writes, the partitions have heard of both.
-	source.must("POST", "/api/v1/write", remoteWrite(seriesAt(time.Now(), 1, "up", "site", "us")), "Content-Encoding", "snappy", "X-Tidemark-Source", "us")
-	source.must("POST", "/api/v1/write", remoteWrite(seriesAt(time.Now(), 1, "up", "site", "eu")), "Content-Encoding", "snappy", "X-Tidemark-Source", "eu")
-	heardBy := float64(time.Now().Unix() + 2)
 	eventually(t, func(t *assert.CollectT) {
-		status := decode[struct{ Watermark float64 }](t, answer{status: 200, body: watermarkAfter(source, "eu", "us")})
-		require.Greater(t, status.Watermark, heardBy)
+		watermarkAfter(source, "eu", "us")
+		saved, _ := filepath.Glob(bucket + "/*/documents/*")
+		require.True(t, slices.ContainsFunc(saved, func(name string) bool {
+			text, _ := os.ReadFile(name)
+			return strings.Contains(string(text), `"sites":{"a":2}`)
+		}))
 	})
 	shell{node: from}.run(t, "backup "+place, 0)
-	shell{node: to}.run(t, "restore "+place, 0)
 
-	const lacking = "not all of its 2 sites have written"
-	eventually(t, func(t *assert.CollectT) { require.Contains(t, watermarkAfter(target, "eu"), lacking) })
-	eventually(t, func(t *assert.CollectT) { require.NotContains(t, watermarkAfter(target, "eu", "us"), "restored") })
+	for _, restore := range []string{"restore " + place, "restore --from-bucket file://" + bucket} {
+		to := start(t, 1).Nodes[0]
+		target := account{t, to.URL, "a"}
+		eventually(t, func(t *assert.CollectT) { // The bucket's catalog may be some seconds old.
+			shell{node: to}.run(t, restore, 0)
+			require.Contains(t, target.call("GET", "/prometheus/config/v1/rules", "").body, "Gone")
+		})
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, watermarkAfter(target, "eu"), "not all of its 2 sites have written")
+		})
+		eventually(t, func(t *assert.CollectT) {
+			status := watermarkAfter(target, "eu", "us")
+			require.Contains(t, status, "held_by")
+			require.NotContains(t, status, "restored")
+		})
+	}
 }
