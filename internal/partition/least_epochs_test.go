@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -72,7 +73,7 @@ func TestAnInheritedDeletionTakesNoPointThatWasWrittenInTheGap(t *testing.T) {
 		d := shard.Deletion{ID: 1, Tenant: "team", MaxT: 40, Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "a")}}}
 		err := s.DeleteInherited(t.Context(), d, term)
 
-		set, failure := s.set.store.Select(t.Context(), shard.Selection{Tenant: "team", Partitions: []model.Partition{s.ID()}, MaxT: math.MaxInt64})
+		set, failure := s.set.store.Select(t.Context(), shard.Selection{Tenant: "team", Partitions: []model.Partition{s.ID()}, MaxT: math.MaxInt64}, budget.Unlimited{})
 		require.NoError(t, failure)
 		require.Equal(t, 1, set.Len())
 		var left shard.Samples
