@@ -114,6 +114,13 @@ func (m multiplexed) Begin(ctx context.Context, w http.ResponseWriter, r *http.R
 	}
 }
 
+// Buffered charges twice the bytes, since buffers grow by doubling.
+func (m multiplexed) Buffered(change int) {
+	if m.charge(2 * int64(change)); change > 0 {
+		m.listener.makeRoom()
+	}
+}
+
 // BeforeClosing keeps the connection among those that CatchUp waits for, until its last request is seen.
 func (m multiplexed) BeforeClosing() { m.awaitSeen() }
 

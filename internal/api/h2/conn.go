@@ -23,9 +23,12 @@ const (
 	maxStreams     = 64
 	// A handler may outlast its stream's reset. A client that piles up more of them than mostHandlers loses its connection.
 	mostHandlers = 4 * maxStreams
-	// windowBytes is how much a client may send that no handler has read, on one stream and on all together.
+	// windowBytes is how much of a body may lie unread once its handler has read worthUpdate of it. Until then that is
+	// firstWindow, since a handler may wait for seconds before it reads, or refuse the request.
 	windowBytes = 256 << 10
-	worthUpdate = windowBytes / 4
+	worthUpdate = windowBytes / 8
+	// allWindows is the connection's window. It has room for every stream's, so a body that lies unread keeps no other waiting.
+	allWindows = (maxStreams + 1) * windowBytes
 	// These are what HTTP/2 begins with. The server never sends larger frames or uses a larger table, nor takes them.
 	firstWindow, frameBytes, tableBytes = 65535, 16 << 10, 4 << 10
 	// lingerTime lets a client read its last answer and close. If the server closed first, a late frame would reset that answer.
@@ -57,8 +60,10 @@ type conn struct {
 	established, goingAway bool
 	// mute says that a write has failed, so that nothing more is sent.
 	mute bool
-	// window is what the client may still send. owed has been read or dropped, and not yet given back.
-	window, owed int
+	// owed has been read or dropped, and not yet given back to the connection's window.
+	owed int
+	// unread is the bytes of bodies that wait for their handlers, and reported how many of them the tracker knows of.
+	unread, reported int
 	// sendWindow is the connection's, and streamSendWindow what a new stream begins with.
 	sendWindow, streamSendWindow int64
 
@@ -71,7 +76,7 @@ type conn struct {
 func newConn(ctx context.Context, s *Server, raw, plain net.Conn, tracker Tracker) *conn {
 	c := &conn{
 		server: s, raw: raw, plain: plain, tracker: tracker, remote: raw.RemoteAddr().String(),
-		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamSendWindow: firstWindow, window: firstWindow,
+		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamSendWindow: firstWindow,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, http.LocalAddrContextKey, raw.LocalAddr()))
 	c.in = bufio.NewReader(plain)
@@ -119,10 +124,9 @@ func (c *conn) greet() error {
 	// Frames are written to a buffer, and are valid. So here and elsewhere that cannot fail.
 	_ = c.writer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: windowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes},
 	)
-	c.consumed(windowBytes - firstWindow)
+	c.consumed(allWindows - firstWindow)
 	if c.goingAway {
 		c.goingAway = false
 		c.sendAway()
@@ -235,9 +239,6 @@ func (c *conn) open(f *http2.MetaHeadersFrame) (*stream, error) {
 
 func (c *conn) handleData(f *http2.DataFrame) error {
 	size, s := int(f.Length), c.streams[f.StreamID]
-	if c.window -= size; c.window < 0 {
-		return http2.ConnectionError(http2.ErrCodeFlowControl)
-	}
 	if s == nil || s.ended {
 		c.consumed(size)
 		if s != nil {
@@ -245,8 +246,12 @@ func (c *conn) handleData(f *http2.DataFrame) error {
 		}
 		return nil
 	}
-	// The connection's window bounds the memory, so the stream's own need not be enforced.
+	// The streams' windows bound the memory, so the connection's need not be enforced.
+	if s.window -= size; s.window < 0 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
 	s.unread.Write(f.Data())
+	c.countUnread(len(f.Data()))
 	s.ended = f.StreamEnded()
 	s.consumed(size - len(f.Data()))
 	s.changed.Send()
@@ -327,11 +332,20 @@ func (c *conn) lingerIfDone() {
 	}
 }
 
-// consumed gives the client the room of so many bytes again, once that is worth a frame or the client is short of room.
+// consumed gives the client the room of so many bytes again, once that is worth a frame.
 func (c *conn) consumed(bytes int) {
-	if c.owed += bytes; c.owed >= worthUpdate || (c.owed > 0 && c.window < worthUpdate) {
+	if c.owed += bytes; c.owed >= windowBytes {
 		_ = c.writer.WriteWindowUpdate(0, uint32(c.owed))
-		c.window, c.owed = c.window+c.owed, 0
+		c.owed = 0
+	}
+}
+
+// countUnread tells the tracker of whole multiples of firstWindow, so that an agent's small requests cost no call.
+func (c *conn) countUnread(change int) {
+	c.unread += change
+	if rounded := c.unread - c.unread%firstWindow; rounded != c.reported {
+		c.tracker.Buffered(rounded - c.reported)
+		c.reported = rounded
 	}
 }
 

@@ -30,6 +30,7 @@ type untracked struct{}
 
 func (untracked) Established()   {}
 func (untracked) BeforeClosing() {}
+func (untracked) Buffered(int)   {}
 func (untracked) Begin(ctx context.Context, _ http.ResponseWriter, _ *http.Request) (context.Context, func()) {
 	return ctx, func() {}
 }
@@ -180,6 +181,66 @@ func (c client) sync() {
 	c.expect("pong")
 }
 
+func (c client) fillFirstWindow(id uint32) {
+	c.t.Helper()
+	for frame := range slices.Chunk(make([]byte, firstWindow), frameBytes) {
+		require.NoError(c.t, c.WriteData(id, false, frame))
+	}
+	c.sync()
+}
+
+// counted is a Tracker that sums up what is buffered.
+type counted struct {
+	untracked
+	bytes atomic.Int64
+}
+
+func (c *counted) Buffered(change int) { c.bytes.Add(int64(change)) }
+
+// A handler may wait before it reads, as that of a tenant over its rate does, or in the middle of its body (E408).
+func TestBodiesThatLieUnreadKeepNoOtherWaitingAndAreCounted(t *testing.T) {
+	for read, unread := range map[int64]int{0: firstWindow, windowBytes: windowBytes - worthUpdate} {
+		var tracker counted
+		var stuck sync.WaitGroup
+		s := newServer(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/stuck" {
+				digest(w, r)
+				return
+			}
+			_, _ = io.CopyN(io.Discard, r.Body, read)
+			<-r.Context().Done()
+		})
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		go func() {
+			_ = s.Serve(listener, func(c net.Conn) (net.Conn, context.Context, Tracker) { return c, context.Background(), &tracker })
+		}()
+		t.Cleanup(s.Close)
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		client, err := transport.NewClientConn(t.Context(), "http", listener.Addr().String())
+		require.NoError(t, err)
+		post := func(ctx context.Context, path string) (*http.Response, error) {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "http://node"+path, bytes.NewReader(make([]byte, 4*windowBytes)))
+			return client.RoundTrip(request)
+		}
+		waiting, giveUp := context.WithCancel(t.Context())
+		for range maxStreams - 1 {
+			stuck.Go(func() { _, _ = post(waiting, "/stuck") })
+		}
+		require.Eventually(t, func() bool { return tracker.bytes.Load() >= int64((maxStreams-2)*unread) }, time.Minute, time.Millisecond)
+
+		within, cancel := context.WithTimeout(t.Context(), time.Minute)
+		response, err := post(within, "/")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		cancel()
+		giveUp()
+		stuck.Wait()
+		require.Eventually(t, func() bool { return tracker.bytes.Load() == 0 }, time.Minute, time.Millisecond)
+	}
+}
+
 func TestAnAnswerWaitsForItsWindowAndHoldsUpNoOther(t *testing.T) {
 	c := dial(t, start(t, newServer(digest)), http2.Setting{ID: http2.SettingInitialWindowSize, Val: 10})
 	c.open(1, "/", true)
@@ -232,10 +293,7 @@ func TestAClientIsHeldToItsLimits(t *testing.T) {
 		},
 		"away after 1 FLOW_CONTROL_ERROR": func(c client) {
 			c.open(1, "/", false)
-			for range windowBytes / frameBytes {
-				require.NoError(t, c.WriteData(1, false, make([]byte, frameBytes)))
-			}
-			c.sync()
+			c.fillFirstWindow(1)
 			require.NoError(t, c.WriteData(1, false, []byte{0}))
 		},
 		"1 headers 431":               func(c client) { c.open(1, "/", true, "a", strings.Repeat("a", 5000), "b", strings.Repeat("b", 5000)) },
@@ -308,7 +366,7 @@ type scriptedConn struct {
 func (c scriptedConn) Read(p []byte) (int, error)  { return c.script.Read(p) }
 func (c scriptedConn) Write(p []byte) (int, error) { return len(p), nil }
 
-// Whatever a client sends, its connection ends, its handlers return, and all of its window is accounted for.
+// Whatever a client sends, its connection ends, its handlers return, and all of its bodies are accounted for.
 func FuzzFrames(f *testing.F) {
 	var script bytes.Buffer
 	c := client{Framer: http2.NewFramer(&script, nil)}
@@ -328,9 +386,9 @@ func FuzzFrames(f *testing.F) {
 			defer c.mu.Unlock()
 			return c.handlers == 0
 		}, time.Minute, time.Millisecond)
-		if require.Empty(t, c.streams); c.window >= 0 {
-			require.Equal(t, windowBytes, c.window+c.owed)
-		}
+		require.Empty(t, c.streams)
+		require.Zero(t, c.unread)
+		require.Zero(t, c.reported)
 	})
 }
 
@@ -339,7 +397,7 @@ func TestStreamsThatStallKeepNoMemoryForWhatHasBeenRead(t *testing.T) {
 	read, hasRead := make(chan struct{}), make(chan struct{})
 	c := dial(t, start(t, newServer(func(_ http.ResponseWriter, r *http.Request) {
 		<-read
-		_, _ = io.CopyN(io.Discard, r.Body, windowBytes/2)
+		_, _ = io.CopyN(io.Discard, r.Body, firstWindow)
 		hasRead <- struct{}{}
 		_, _ = io.Copy(io.Discard, r.Body)
 	})))
@@ -352,14 +410,11 @@ func TestStreamsThatStallKeepNoMemoryForWhatHasBeenRead(t *testing.T) {
 	before := live()
 	for id := uint32(1); id < 2*maxStreams; id += 2 {
 		c.open(id, "/", false)
-		for range windowBytes / 2 / frameBytes {
-			require.NoError(t, c.WriteData(id, false, make([]byte, frameBytes)))
-		}
-		c.sync()
+		c.fillFirstWindow(id)
 		read <- struct{}{}
 		<-hasRead
 	}
-	require.Less(t, live()-before, 8*windowBytes)
+	require.Less(t, live()-before, maxStreams*firstWindow/4+windowBytes)
 }
 
 // A deafConn is a client to which nothing can be sent.

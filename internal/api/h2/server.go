@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - A handler is called for a request at most once, and for none above the stream that a GOAWAY has named.
-//   - A connection holds windowBytes of bodies at most, and mostHandlers goroutines, whatever its client sends or resets.
+//   - A connection has mostHandlers goroutines at most, whatever its client sends or resets. Each stream holds a window of
+//     its body at most, and the Tracker is told of those bytes.
 //   - The reader waits only for the client, and for Tracker.Begin. No handler can hold up another's frames.
 //   - Requests that arrived before their client hung up still reach the handler, though nothing can be sent any more.
 //   - A body that is cut short ends with an error that is neither io.EOF nor io.ErrUnexpectedEOF, and so does its context.
@@ -41,13 +42,15 @@ type Server struct {
 	conns    map[*conn]struct{}
 }
 
-// A Tracker follows one connection. Only the connection's reader calls it.
+// A Tracker follows one connection. Only the connection's reader calls it, but for Buffered.
 type Tracker interface {
 	// Established follows the client's preface.
 	Established()
 	// Begin precedes the goroutine of a request, and no further frame is read while it waits. It returns the request's context,
 	// which must descend from ctx, and a function that is called when the handler has returned.
 	Begin(ctx context.Context, w http.ResponseWriter, r *http.Request) (_ context.Context, end func())
+	// Buffered says by how many bytes the bodies that wait for their handlers have grown or shrunk. It must not wait for the connection.
+	Buffered(change int)
 	// BeforeClosing follows the last read.
 	BeforeClosing()
 }

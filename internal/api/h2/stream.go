@@ -37,10 +37,11 @@ type stream struct {
 	// These are guarded by the connection's lock.
 	unread bytes.Buffer
 	// ended says that the client has sent all of the body, and err why the stream is no longer open.
-	ended      bool
-	err        error
-	owed       int // of its window
-	sendWindow int64
+	ended bool
+	err   error
+	// window is what the client may still send, and owed what has been read since that was last widened.
+	window, owed int
+	sendWindow   int64
 }
 
 // newStream returns nil if the headers are no request's.
@@ -52,7 +53,7 @@ func newStream(c *conn, f *http2.MetaHeadersFrame) *stream {
 	}
 	s := &stream{
 		conn: c, id: f.StreamID, began: time.Now(), tooLarge: f.Truncated, answer: answer{header: http.Header{}},
-		changed: wakeup.New(), ended: f.StreamEnded(), sendWindow: c.streamSendWindow,
+		changed: wakeup.New(), ended: f.StreamEnded(), window: firstWindow, sendWindow: c.streamSendWindow,
 	}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	header, values := make(http.Header, len(fields)), make([]string, len(fields))
@@ -104,6 +105,7 @@ func (s *stream) Read(p []byte) (int, error) {
 		return 0, s.err
 	}
 	n, _ := s.unread.Read(p)
+	c.countUnread(-n)
 	s.consumed(n)
 	if c.flush(); s.unread.Len() > 0 {
 		return n, nil
@@ -160,8 +162,9 @@ func (s *stream) wait(deadline time.Time) bool {
 func (s *stream) consumed(bytes int) {
 	s.conn.consumed(bytes)
 	if s.owed += bytes; s.owed >= worthUpdate && !s.ended {
-		_ = s.conn.writer.WriteWindowUpdate(s.id, uint32(s.owed))
-		s.owed = 0
+		more := windowBytes - s.window - s.unread.Len()
+		_ = s.conn.writer.WriteWindowUpdate(s.id, uint32(more))
+		s.window, s.owed = s.window+more, 0
 	}
 }
 
@@ -170,6 +173,7 @@ func (s *stream) abort(why error) {
 	s.err = why
 	delete(s.conn.streams, s.id)
 	s.conn.consumed(s.unread.Len())
+	s.conn.countUnread(-s.unread.Len())
 	s.unread = bytes.Buffer{}
 	s.cancel()
 	s.changed.Send()
