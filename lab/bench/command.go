@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -115,8 +114,7 @@ Scenarios, for --scenario:
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
-			// The benchmark's own collector would otherwise show in the latencies.
-			defer debug.SetGCPercent(debug.SetGCPercent(400))
+			defer collectSeldom(machineBytes())()
 			report, err := benchmark(cmd.Context(), o, cmd.ErrOrStderr())
 			if err != nil {
 				return err

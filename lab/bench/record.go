@@ -71,7 +71,14 @@ func (r *record) problems() []string {
 }
 
 // during returns the events that began in [from, to).
-func (r *record) during(from, to time.Time) []event { return slices.Collect(r.between(from, to)) }
+// It counts them first, since a slice that grows leaves four times its size in garbage.
+func (r *record) during(from, to time.Time) []event {
+	events, count := r.between(from, to), 0
+	for range events {
+		count++
+	}
+	return slices.AppendSeq(make([]event, 0, count), events)
+}
 
 // between is during without a copy.
 func (r *record) between(from, to time.Time) iter.Seq[event] {
