@@ -1,8 +1,6 @@
 package heartbeat
 
 import (
-	"slices"
-
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -10,8 +8,12 @@ import (
 // This file has one hold stand for those of queues.go, when an intake with many tenants is slow, or most of them have
 // fallen behind. It moves on with the queue as theirs would. Only a tenant that needs a stricter hold gets its own.
 
-// longestFolded is the longest backlog's hold that the common one takes over, since every tenant then waits for it.
-const longestFolded = 45 * second
+const (
+	// longestFolded is the longest backlog's hold that the common one takes over, since every tenant then waits for it.
+	longestFolded = 45 * second
+	// leastFolded is how many of one heartbeat are worth that.
+	leastFolded = 100
+)
 
 type commonQueue struct {
 	// anyone stands for a tenant with the default terms that uses every queue.
@@ -80,22 +82,24 @@ func allBehind(clock, until, now int64, why string) *pendingHold {
 }
 
 // fold replaces the backlogs that lie within the common hold by one more hold for all. That reaches no further back, so
-// senders with slow clocks cannot stop everybody's watermark.
-func (c *commonQueue) fold(holds []*pendingHold, now int64) []*pendingHold {
+// senders with slow clocks cannot stop everybody's watermark. But it lasts longer, so it never stands for a flood or for a few.
+func (qs *queues) fold(holds []*pendingHold, now int64) []*pendingHold {
+	c := &qs.common
 	if !c.stands(now) {
 		return holds
 	}
 	clock, until := now, int64(0)
-	holds = slices.DeleteFunc(holds, func(h *pendingHold) bool {
+	var kept []*pendingHold
+	for _, h := range holds {
 		ownClock, ownUntil := h.From-1+h.Lateness, max(h.Until, h.Longest)
-		folds := h.Kind == watermark.Backlog && ownClock >= c.clock && ownUntil <= now+longestFolded
-		if folds {
+		if h.Kind == watermark.Backlog && ownClock >= c.clock && ownUntil <= now+longestFolded && !qs.isFlood(h.Tenant, now) {
 			clock, until = min(clock, ownClock), max(until, ownUntil)
+		} else {
+			kept = append(kept, h)
 		}
-		return folds
-	})
-	if until == 0 {
+	}
+	if len(holds)-len(kept) < leastFolded {
 		return holds
 	}
-	return append(holds, allBehind(clock, until, now, "the senders of many tenants have backlogs"))
+	return append(kept, allBehind(clock, until, now, "the senders of many tenants have backlogs"))
 }

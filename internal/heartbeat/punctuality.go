@@ -36,6 +36,7 @@ type writer struct {
 	// heldUntil is the end of its last hold for a queue.
 	heldUntil int64
 	failure   queuedFailure
+	surge     surge
 	// isAnyone says that it stands for all tenants.
 	isAnyone bool
 }
@@ -125,6 +126,9 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 		p.common.unusual[w] = struct{}{}
 	}
 	w.terms, w.partitions, w.heardAt = f.terms, f.partitions, f.began
+	if f.heldBack {
+		w.noteHeldBack(f.began)
+	}
 	if f.began-f.newest > f.terms.Lateness {
 		w.lateAt, w.lateFrom = f.began, uint32(hostKey(f.sender))
 	}

@@ -18,7 +18,8 @@ import (
 // answers show that one may be forming. So the intake holds all tenants that could be in it, as far back as it reaches.
 //
 // Invariants:
-//   - One tenant's late points hold no other tenant.
+//   - One tenant's late points hold no other tenant. Nor do those of any number of floods, unless they share a queue with
+//     a tenant that does not flood (floods.go).
 //   - Lag that the intake has not caused holds a bystander for a horizon at most.
 //   - The hold moves on with the queue. It ends once the queue is empty, or has neither grown nor shrunk for
 //     settlesAfter although nothing is slow.
@@ -66,6 +67,9 @@ type laggard struct {
 // delay is how long its latest request may have waited on the way.
 func (l laggard) delay() int64 { return l.age() - min(l.usualAge, l.writer.terms.Lateness) }
 
+// due is when that request would have come without the delay.
+func (l laggard) due() int64 { return l.heardAt - l.delay() }
+
 // queues is pure, and not safe for concurrent use.
 type queues struct {
 	punctuality
@@ -76,6 +80,8 @@ type queues struct {
 	// Requests may have timed out in a queue, which began at overflowSince, until overflowAt.
 	overflowSince, overflowAt int64
 	judgedAt, forgotAt        int64
+	// surgesUntil spares each request a lookup while no tenant is held back.
+	surgesUntil int64
 	// allRefused says that an AllRefused stands.
 	allRefused bool
 }
@@ -113,13 +119,17 @@ func (a *answerTimes) memory() int64 { return max(sightingMemory, answersToNotic
 
 func (a *answerTimes) areSlow() bool { return a.slowSince != 0 && a.meanAt-a.slowSince >= slowAfter }
 
-// accept takes a request that has been stored. One that was throttled says nothing of how others are served.
+// accept takes a request that has been stored. One that was throttled, or a flood's, says nothing of how others are served.
 func (qs *queues) accept(f *activeRequest, now int64) straggle {
-	if !f.throttled {
+	straggle := qs.note(f, qs.answers.areSlow())
+	if f.heldBack {
+		qs.surgesUntil = max(qs.surgesUntil, now+f.terms.Horizon)
+	}
+	if !f.throttled && !(now <= qs.surgesUntil && qs.isFlood(f.terms.Tenant, now)) {
 		qs.answers.sum += now - f.coveredAt
 		qs.answers.count++
 	}
-	return qs.note(f, qs.answers.areSlow())
+	return straggle
 }
 
 // update judges the queues anew, for a heartbeat. probesLost says that writes get through the load balancer, and probes
@@ -169,18 +179,23 @@ func (qs *queues) update(now int64, probesLost bool) {
 
 // laggards lists each under its sender's address, and under anyAddress.
 func (qs *queues) laggards(now int64) map[uint32][]laggard {
-	found := map[uint32][]laggard{}
+	var all []laggard
 	for w := range qs.behind {
-		before := len(found[anyAddress])
+		before := len(all)
 		for i := range w.targets {
 			if t := &w.targets[i]; t.isBehind(w.terms) && t.heardAt > now-qs.answers.memory() {
-				found[anyAddress] = append(found[anyAddress], laggard{t, w})
-				found[t.address] = append(found[t.address], laggard{t, w})
+				all = append(all, laggard{t, w})
+				w.noteLag(t.newest)
 			}
 		}
-		if len(found[anyAddress]) == before {
+		if len(all) == before {
 			delete(qs.behind, w)
 		}
+	}
+	found := map[uint32][]laggard{}
+	for _, l := range qs.withoutFloods(all, now) {
+		found[anyAddress] = append(found[anyAddress], l)
+		found[l.address] = append(found[l.address], l)
 	}
 	return found
 }
@@ -217,7 +232,7 @@ func (qs *queues) judge(q *queue, address uint32, behind []laggard, now int64) (
 func measure(behind []laggard, since int64) (tenants int, delay int64) {
 	delays := map[*writer]int64{}
 	for _, l := range behind {
-		if l.heardAt-l.delay() >= since {
+		if l.due() >= since {
 			delays[l.writer] = max(delays[l.writer], l.delay())
 		}
 	}

@@ -19,6 +19,7 @@ type crowd struct {
 	age        func(tenant int) int64
 	sender     func(tenant int) string
 	answer     int64
+	heldBack   func(tenant int) bool
 	probesLost bool
 	// held has each tenant's last hold for a queue.
 	held map[string]watermark.Hold
@@ -29,7 +30,7 @@ func newCrowd(tenants int, sender func(int) string) *crowd {
 	for i := range tenants {
 		c.tenants = append(c.tenants, fmt.Sprint(i))
 	}
-	c.age = func(int) int64 { return second }
+	c.age, c.heldBack = func(int) int64 { return second }, func(int) bool { return false }
 	c.pass(minute)
 	return c
 }
@@ -42,7 +43,7 @@ func (c *crowd) request(tenant int) *activeRequest {
 	return &activeRequest{
 		terms:      watermark.Terms{Tenant: c.tenants[tenant], Lateness: 15 * second, Horizon: 90 * second},
 		partitions: []model.Partition{0}, sender: c.sender(tenant),
-		began: began, arrived: began, covered: true, coveredAt: began, oldest: at, newest: at,
+		began: began, arrived: began, covered: true, coveredAt: began, oldest: at, newest: at, heldBack: c.heldBack(tenant),
 	}
 }
 

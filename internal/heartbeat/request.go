@@ -81,14 +81,15 @@ func (r Request) Received(prefix []byte, ambiguous bool) {
 	r.active.upload.Prefix = hash
 }
 
-// Throttled reports that the intake has kept the request waiting, because its tenant sends more than the node can take.
-func (r Request) Throttled() {
+// HeldBack reports that the intake has kept the request waiting, because its tenant sends far more than usual. If that was
+// for long, the request counts as throttled.
+func (r Request) HeldBack(long bool) {
 	if r.sender == nil {
 		return
 	}
 	r.sender.mu.Lock()
 	defer r.sender.mu.Unlock()
-	r.active.throttled = true
+	r.active.heldBack, r.active.throttled = true, long
 }
 
 // Undated reports, before Covers, that the intake has given points its own time. The request is then no witness to that time.

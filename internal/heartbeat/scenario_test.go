@@ -89,7 +89,7 @@ func (s *scenario) play(words []string) {
 	case verb == "host":
 		s.host = words[1]
 	case verb == "throttle":
-		s.open.Throttled()
+		s.open.HeldBack(true)
 	case verb == "accept":
 		s.open.Accepted()
 	case verb == "refuse" && len(words) == 1:

@@ -204,7 +204,7 @@ func TestAnOverloadsBacklogsHoldAsLongInFewerBytes(t *testing.T) {
 				for host := range 400 {
 					r := c.nodes[host%3].sender.Begin(tenants[host%4], "10.0.0.7")
 					if throttled {
-						r.Throttled()
+						r.HeldBack(true)
 					}
 					at := began + int64(second*host)
 					r.Covers(batchOf(fmt.Sprint(host), at, at), at, at)

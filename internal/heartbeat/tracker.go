@@ -59,8 +59,8 @@ type activeRequest struct {
 	// identity is what it has shown of its sender.
 	identity watermark.Identity
 
-	// throttled says that the intake kept it waiting, because its tenant sends more than the node can take.
-	throttled bool
+	// heldBack says that the intake kept it waiting, because its tenant sends far more than usual. throttled says that it was for long.
+	heldBack, throttled bool
 	// undated says that the intake has given some of its points their time.
 	undated bool
 	// newestFirst says that its sender may keep older points back until this request is stored.
@@ -398,7 +398,7 @@ func (tr *tracker) holds(now int64, allRefused bool) (batch []*pendingHold) {
 	if !allRefused {
 		others = tr.queues.holds(now)
 	}
-	others = slices.Concat(tr.queues.common.fold(tr.late.inOrder(), now), others)
+	others = slices.Concat(tr.queues.fold(tr.late.inOrder(), now), others)
 	for _, h := range slices.Concat(tr.inFlight(now, allRefused).inOrder(), tr.lookUps(now)) {
 		h.fleeting, others = true, append(others, h)
 	}

@@ -108,9 +108,7 @@ func (in *Intake) admit(ctx context.Context, a *bodyBuffer, r *request) (*job, e
 			return nil, in.overloaded(r)
 		}
 	}
-	if permit.Throttled() {
-		r.noteThrottled()
-	}
+	r.noteAdmission(permit)
 	j := in.jobs.get(expected)
 	j.prefetch()
 	j.permit = permit

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -73,8 +74,12 @@ func (in *Intake) noteInterruptedBody(a *bodyBuffer, r *request) {
 	}
 }
 
-// noteThrottled says that the scheduler has made the request wait.
-func (r *request) noteThrottled() { r.watch.Throttled() }
+// noteAdmission says whether the scheduler has made the request wait for its tenant's surge.
+func (r *request) noteAdmission(permit scheduler.Permit) {
+	if permit.HeldBack() {
+		r.watch.HeldBack(permit.WaitedLong())
+	}
+}
 
 // now is the intake's time.
 func (in *Intake) now() time.Time { return in.heartbeats.Now() }

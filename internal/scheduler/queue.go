@@ -160,6 +160,7 @@ type Permit struct {
 	late context.Context
 	// surging and inExcess say that its flow was when it was granted.
 	surging, inExcess bool
+	waited            bool
 	// stalled is the room that it holds in place of its own. See StallWrite.
 	stalled *Permit
 }
@@ -235,8 +236,8 @@ func (p Permit) Charge(cost time.Duration) {
 	p.queue.charge(p.flow, cost)
 }
 
-// Throttled reports whether the claim had to wait long, while its tenant was asking for far more than usual.
-func (p Permit) Throttled() bool { return p.late != nil && p.surging }
+// HeldBack reports whether the claim had to wait, while its tenant was asking for far more than usual.
+func (p Permit) HeldBack() bool { return p.waited && p.surging }
 
 // settle releases the permit, and corrects what was charged for it.
 func (p Permit) settle(correction time.Duration) {
@@ -275,6 +276,7 @@ func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
 		return Permit{}, err
 	}
 	permit := w.permit
+	permit.waited = waits
 	if waits && q.scheduler.clock.Mono()-w.since > longWait {
 		permit.late = ctx
 	}

@@ -79,7 +79,7 @@ func (m *mill) run(ticks int, loads ...load) {
 		for len(m.entered) > 0 {
 			j := <-m.entered
 			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
-			if j.Throttled() {
+			if j.HeldBack() && j.WaitedLong() {
 				m.throttled[j.tenant] = true
 			}
 			if j.tenant != m.stalled {

@@ -1,0 +1,73 @@
+package heartbeat
+
+import "slices"
+
+// This file keeps floods out of the evidence for a queue (queues.go). A tenant that sends more than the node can take falls
+// further behind for as long as it likes. That is no sign of a queue in which other tenants wait, unless one of them shares its
+// address and does not get past it.
+//
+// Invariant: a tenant is a flood only if the intake has held it back for sending far more than usual, and had begun to before
+// any of its points was late. So a backlog is none, however fast it is sent, and nor is a sender in a slow queue.
+
+// A surge is a spell in which the intake holds a tenant's writes back. The zero value is none.
+type surge struct {
+	since, last int64
+	// isBacklog says that the tenant had fallen behind before.
+	isBacklog bool
+}
+
+// surges reports whether the spell goes on. A sender that is held back or refused may stay away for up to a horizon.
+func (w *writer) surges(now int64) bool {
+	return w.surge.last != 0 && now <= w.surge.last+w.terms.Horizon
+}
+
+func (w *writer) isFlood(now int64) bool { return w.surges(now) && !w.surge.isBacklog }
+
+func (qs *queues) isFlood(tenant string, now int64) bool {
+	w := qs.writers[tenant]
+	return w != nil && w.isFlood(now)
+}
+
+func (w *writer) noteHeldBack(now int64) {
+	if !w.surges(now) {
+		w.surge = surge{since: now}
+	}
+	w.surge.last = max(w.surge.last, now)
+}
+
+// noteLag takes the time of a point that has come late.
+func (w *writer) noteLag(point int64) {
+	w.surge.isBacklog = w.surge.isBacklog || point < w.surge.since-w.terms.Lateness
+}
+
+// withoutFloods drops the laggards of floods, but for those behind which another tenant may be waiting.
+func (qs *queues) withoutFloods(behind []laggard, now int64) []laggard {
+	// others has, for each address of a flood, when the newest request of any other tenant from there was due.
+	var others map[uint32]int64
+	for _, l := range behind {
+		if l.writer.isFlood(now) {
+			if others == nil {
+				others = map[uint32]int64{}
+			}
+			others[l.address] = 0
+		}
+	}
+	if others == nil {
+		return behind
+	}
+	for _, w := range qs.writers {
+		if w.isFlood(now) {
+			continue
+		}
+		for i := range w.targets {
+			if newest, shares := others[w.targets[i].address]; shares {
+				others[w.targets[i].address] = max(newest, laggard{&w.targets[i], w}.due())
+			}
+		}
+	}
+	return slices.DeleteFunc(behind, func(l laggard) bool {
+		// Nothing overtakes in one queue. And whoever has been silent for a horizon of the queue's own time is not in it.
+		lead, terms := others[l.address]-l.due(), l.writer.terms
+		return l.writer.isFlood(now) && (lead > terms.Lateness/3 || lead < -terms.Horizon)
+	})
+}
