@@ -129,7 +129,6 @@ func (q *Queue) release(p Permit, correction time.Duration) {
 	p.flow.class.held -= p.size
 	q.used.Add(-p.size)
 	if p.inExcess {
-		q.scheduler.excessPlaces(q)
 		q.excess.held -= p.size
 	}
 	if correction != 0 {

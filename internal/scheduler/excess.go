@@ -1,9 +1,7 @@
 package scheduler
 
 import (
-	"cmp"
 	"math"
-	"os"
 	"time"
 )
 
@@ -20,10 +18,10 @@ import (
 // See journal/spare-capacity.md.
 
 const (
+	// spareDelay is the delay at which the processors have nothing to spare.
+	spareDelay = 24 * time.Millisecond
 	// In each excessResponse, the window grows by the factor by which the delay is short of that, or shrinks likewise.
 	excessResponse = 2 * time.Second
-	// leastExcess is the narrowest window, for each core. After a request that overfills it, it rests for longestRest at most.
-	leastExcess, longestRest = 256 << 10, time.Second
 	// A surging tenant keeps keptRate times its usual rate. Beyond floodRate times, it is not merely sending a backlog.
 	keptRate, floodRate = 1.25, 8
 	// A flood that is getting less than starved takes turns with the backlogs, which could otherwise shut it out.
@@ -32,16 +30,12 @@ const (
 	shortWriteWait = 1500 * time.Millisecond
 )
 
-var spareDelay = func() time.Duration { d, _ := time.ParseDuration(os.Getenv("OV_SPARE")); return cmp.Or(d, 8*time.Millisecond) }()
-
 // An excess is the window of a Queue's claims that are in excess, in bytes.
 type excess struct {
 	held int64
 	// peak is the most that has lately been held.
 	window, peak float64
-	// overfill is by how much and for how long more than the window has been held, in bytes times seconds.
-	overfill float64
-	updated  time.Duration
+	updated      time.Duration
 }
 
 // advance brings the window up to date. It stays at least as wide as least, and may always grow to unit.
@@ -54,7 +48,6 @@ func (e *excess) advance(now, delay time.Duration, least, unit float64) {
 	if now-e.updated < probeEvery {
 		return
 	}
-	e.overfill = min(max(0, e.overfill+(float64(e.held)-e.window)*(now-e.updated).Seconds()), e.window*longestRest.Seconds())
 	e.updated = now
 	e.peak = max(e.peak*math.Exp(-elapsed), float64(e.held))
 	e.window *= math.Pow(float64(spareDelay)/float64(max(delay, leastDelay)), elapsed)
@@ -93,10 +86,7 @@ func (q *Queue) isInExcess(f *flow) bool {
 // excessPlaces is writePlaces for a flow that is in excess.
 func (s *Scheduler) excessPlaces(q *Queue) int64 {
 	e, had := q.excess, max(1, min(s.machine.Had(), float64(s.Cores())))
-	e.advance(q.now, s.machine.Delay(), had*leastExcess, float64(s.Cores())*bytesPerCore/4)
-	if e.overfill > 0 && e.held == 0 {
-		return 0
-	}
+	e.advance(q.now, s.machine.Delay(), SurgingWrite.terms().guarantee*had*bytesPerCore, float64(s.Cores())*bytesPerCore)
 	window := min(e.window, s.window(SurgingWrite, 1)*bytesPerCore)
 	return min(q.used.Load()-e.held+int64(window), q.cfg.Room()/4*3)
 }
