@@ -6,14 +6,15 @@ import "slices"
 // further behind for as long as it likes. That is no sign of a queue in which other tenants wait, unless one of them shares its
 // address and does not get past it.
 //
-// Invariant: a tenant is a flood only if the intake has held it back for sending far more than usual, and had begun to before
-// any of its points was late. So a backlog is none, however fast it is sent, and nor is a sender in a slow queue.
+// Invariant: a tenant is a flood only if the intake holds it back for sending far more than usual, and it either was on time
+// when that began or has lost ground since. So a backlog is none, however fast it is sent, and nor is a sender in a slow queue.
 
-// A surge is a spell in which the intake holds a tenant's writes back. The zero value is none.
+// A surge is a spell in which the intake holds back or refuses a tenant's writes. The zero value is none.
 type surge struct {
 	since, last int64
-	// isBacklog says that the tenant had fallen behind before.
-	isBacklog bool
+	// backlog is how far behind the tenant was when it began, if that was over a lateness.
+	backlog              int64
+	heldBack, lostGround bool
 }
 
 // surges reports whether the spell goes on. A sender that is held back or refused may stay away for up to a horizon.
@@ -21,23 +22,31 @@ func (w *writer) surges(now int64) bool {
 	return w.surge.last != 0 && now <= w.surge.last+w.terms.Horizon
 }
 
-func (w *writer) isFlood(now int64) bool { return w.surges(now) && !w.surge.isBacklog }
+func (w *writer) isFlood(now int64) bool {
+	return w.surges(now) && w.surge.heldBack && (w.surge.backlog == 0 || w.surge.lostGround)
+}
 
 func (qs *queues) isFlood(tenant string, now int64) bool {
 	w := qs.writers[tenant]
 	return w != nil && w.isFlood(now)
 }
 
-func (w *writer) noteHeldBack(now int64) {
+// noteSurge takes a request that has been held back, or else has failed.
+func (w *writer) noteSurge(now int64, heldBack bool) {
 	if !w.surges(now) {
 		w.surge = surge{since: now}
 	}
-	w.surge.last = max(w.surge.last, now)
+	w.surge.last, w.surge.heldBack = max(w.surge.last, now), w.surge.heldBack || heldBack
 }
 
-// noteLag takes the time of a point that has come late.
-func (w *writer) noteLag(point int64) {
-	w.surge.isBacklog = w.surge.isBacklog || point < w.surge.since-w.terms.Lateness
+// noteLag takes a target that is behind.
+func (w *writer) noteLag(t *followedTarget) {
+	switch s := &w.surge; {
+	case t.newest < s.since-w.terms.Lateness:
+		s.backlog = max(s.backlog, s.since-t.newest)
+	case s.backlog > 0 && t.age() > s.backlog+w.terms.Lateness/3:
+		s.lostGround = true
+	}
 }
 
 // withoutFloods drops the laggards of floods, but for those behind which another tenant may be waiting.

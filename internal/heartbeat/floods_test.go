@@ -31,6 +31,20 @@ func TestFloodsHoldNoOtherTenant(t *testing.T) {
 	}
 }
 
+// The first requests of fifty floods can stall a node, so that they are late before any has been held back.
+func TestFloodsThatWereLateAtFirstHoldNoOtherTenantOnceTheyLoseGround(t *testing.T) {
+	c := newCrowd(1050, throughBalancer)
+	c.answer = 400
+	c.fallBehind(50)
+	c.pass(50 * second)
+	c.heldBack = func(tenant int) bool { return tenant < 50 }
+	c.pass(minute)
+	for range 30 {
+		c.pass(10 * second)
+		require.Zero(t, c.countHeld())
+	}
+}
+
 // Slow answers hold all tenants by some seconds. A backlog's hold lasts for up to 45, and only a crowd's stands for all.
 func TestTheBacklogsOfFloodsOrOfAFewProlongNoHoldForAll(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -127,7 +127,7 @@ func (p *punctuality) note(f *activeRequest, slow bool) straggle {
 	}
 	w.terms, w.partitions, w.heardAt = f.terms, f.partitions, f.began
 	if f.heldBack {
-		w.noteHeldBack(f.began)
+		w.noteSurge(f.began, true)
 	}
 	if f.began-f.newest > f.terms.Lateness {
 		w.lateAt, w.lateFrom = f.began, uint32(hostKey(f.sender))

@@ -185,7 +185,7 @@ func (qs *queues) laggards(now int64) map[uint32][]laggard {
 		for i := range w.targets {
 			if t := &w.targets[i]; t.isBehind(w.terms) && t.heardAt > now-qs.answers.memory() {
 				all = append(all, laggard{t, w})
-				w.noteLag(t.newest)
+				w.noteLag(t)
 			}
 		}
 		if len(all) == before {

@@ -12,8 +12,8 @@ type queuedFailure struct {
 
 // noteFailure is for a failure of one tenant's request.
 func (qs *queues) noteFailure(tenant string, now int64) {
-	if w := qs.writers[tenant]; w != nil && w.surges(now) {
-		w.noteHeldBack(now)
+	if w := qs.writers[tenant]; w != nil {
+		w.noteSurge(now, false)
 	}
 	if qs.allRefused && qs.isCommon() {
 		qs.noteFailureOf(&qs.common.anyone, now)

@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-A tenant over its rate stalls its neighbours on a shared gRPC connection. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,10 +23,18 @@ A Collector gives a gRPC export 5 s by default. With a pause of 3 s between retr
 
 ## The cause
 
-`windowBytes` in internal/api/h2/conn.go is both a stream's window and the connection's, so one unread body takes it all. `Intake.accept` sleeps for `TarpitDelay` in `reportLate`, and `exchange.drain` reads the refused body only afterwards. Sure of the window and the sleep, by reading and by the two controls.
+A stream's window was also the connection's, so one unread body took it all. A refusal that is kept back leaves its body unread meanwhile, and so does every other wait before the body.
 
-RFC 9113, 5.2, has two windows so that one blocked stream does not stop the others.
+## The fix
 
-## The same mistake elsewhere
+The connection's window has room for all 64 streams' windows, so no wait of any handler can stall another. A stream begins with 64 KiB, and gets 256 KiB once its handler is reading. Bodies that lie unread are charged to the connection's budget.
 
-By reading, every wait before the body does this: `keepBack`, `awaitUnread`, a new tenant in `findTenant`, and an unknown token. Give a stream only a part of the connection's window until its handler reads, or drop a refused body before the sleep.
+| Option | Verdict |
+|---|---|
+| Drop a refused body before the wait | On paper: it mends one wait of five |
+| 4 KiB for a new stream, within the old 256 KiB | On paper: nearly every export would take a round trip more |
+| **Room for all, and a charge** | Kept. An export of over 64 KiB takes one round trip more |
+
+## The test
+
+`TestBodiesThatLieUnreadKeepNoOtherWaitingAndAreCounted` in `internal/api/h2`. The outside test passes.
