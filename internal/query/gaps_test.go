@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -116,4 +117,19 @@ func TestThePartThatASeriesHasLeftIsAwaitedOnlyUntilItsNextPointWasDue(t *testin
 		require.NoError(t, err)
 		require.Equal(t, isAwaited, slices.ContainsFunc(a.Lagging, func(s query.LaggingSeries) bool { return s.Awaited }), since)
 	}
+}
+
+func TestAPunctualSeriesIsNotAwaitedForHavingMovedDuringAHold(t *testing.T) {
+	const symptom = "a series that has all its points is awaited"
+	if knownbug.Open(t, "G322", symptom) {
+		return
+	}
+	expr, err := query.Prepare(`n{host!="stopped"}`)
+	require.NoError(t, err)
+	hold := watermark.Trouble{Span: watermark.Span{From: afterEpoch(530), To: afterEpoch(600)}, Via: model.AnySource}
+	o, at := asRule, time.UnixMilli(afterEpoch(600))
+	o.Outlook = &watermark.Outlook{Tenant: hold.From - 1, Unseen: hold.From - 1, Limit: afterEpoch(600), Troubles: []watermark.Trouble{hold}}
+	a, err := reshardedCluster(t).Nodes[0].EvaluateRange(t.Context(), "t", expr, at, at, time.Millisecond, o)
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(a.Lagging, func(s query.LaggingSeries) bool { return s.Awaited }), symptom)
 }

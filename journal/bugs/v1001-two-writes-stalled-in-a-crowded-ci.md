@@ -14,6 +14,8 @@ CI ran on 0571d6ba beside other work, most of it at idle priority. `TestPromises
 Each of the three writes had met its sender's timeout of 2 s three times. In `fan-out` the first two tries went to the muted node, and the third fell in the five seconds after the mute, when the median write took 1 to 1.7 s at both sound nodes.
 In `three-failures` the median write took 2 to 5 s for four seconds, at both live nodes, as the stall of the failover ended.
 
+`seed-7` also failed once on 5805f5d4, on a machine that ran only CI, and its report was not kept. It then passed 20 runs of 20. One run on a starved machine showed a fault of the harness that may be the cause: it repeated a node's removal that had succeeded, and took the 404 for a failure. That is mended.
+
 ## What was tried
 
 - Huge pages were new on small nodes, but the kernel had counted no stall for compaction.

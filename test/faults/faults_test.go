@@ -124,7 +124,7 @@ func run(t *testing.T, cfg verify.Config) check.Report {
 	}
 	t.Log("\n" + text.String())
 	require.NoError(t, err)
-	require.True(t, report.Passed())
+	require.True(t, report.Passed(), "the first violations: %v", report.Violations[:min(3, len(report.Violations))])
 	require.Positive(t, report.Pages)
 	require.Positive(t, report.ReadsWithTenantWatermark, "no tenant's watermark could be read, so none was judged")
 
