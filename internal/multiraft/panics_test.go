@@ -106,10 +106,19 @@ func TestAReplicaThatAlonePanicsDoesNotDrift(t *testing.T) {
 }
 
 // writeBesideHalted halts group 0 everywhere after some entries, and sends group 1 so many, of which 64 would fill the log.
-func (c *cluster) writeBesideHalted(entries []string, others int) {
-	c.plantBug("Apply", 1, 2, 3)
+// writeBesideHalted has a bug in one call halt group 0, whose snapshots have the first so many of its entries.
+func (c *cluster) writeBesideHalted(in string, entries []string, saved, others int) {
+	c.plantBug(in, 1, 2, 3)
 	c.limits.WALBytes, c.limits.SegmentBytes = 16<<20, 1<<20
-	c.bootstrapped(2, 1, 2, 3).write(0, entries...)
+	c.bootstrapped(2, 1, 2, 3)
+	if saved > 0 {
+		c.write(0, entries[:saved]...)
+		time.Sleep(time.Second)
+		for _, n := range c.nodes {
+			require.NoError(c.t, n.Export(c.t.Context(), 0, func([]byte, []multiraft.ExportedFile) error { return nil }))
+		}
+	}
+	c.write(0, entries[saved:]...)
 	_, _ = c.leader(0).propose(0, poison)
 	for range others {
 		_, err := c.leader(1).propose(1, strings.Repeat(" ", 256<<10))
@@ -124,22 +133,43 @@ func TestOtherGroupsGoOnWritingHoweverLongOneIsHalted(t *testing.T) {
 		t.Run(fmt.Sprint(others), func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
 				entries := words(strings.Repeat("x", 4<<10), 100)
-				c.writeBesideHalted(entries, others)
-				c.decorate = nil
-				for id, disk := range map[rpc.NodeID]*vfstest.Memory{1: c.crash(1), 2: c.crash(2), 3: c.crash(3)} {
-					c.start(id, disk)
-				}
-				for id := range c.nodes {
-					require.True(t, slices.Equal(append(entries, poison), c.read(0, id)), "node %d has other entries after %d writes", id, others)
-				}
+				c.writeBesideHalted("Apply", entries, 0, others)
+				c.requireAllAfterAPowerCut(entries)
 			})
 		})
 	}
 }
 
 func TestOtherGroupsGoOnWritingBesideAHaltedOneWithALargeLog(t *testing.T) {
+	// The power is cut before and after it is salvaged, with and without an earlier snapshot.
+	for _, others := range []int{27, 28, 30, 31, 32, 33, 100, 101} {
+		for _, size := range []int{4 << 10, 600 << 10} {
+			t.Run(fmt.Sprint(others, "/", size), func(t *testing.T) {
+				scenario(t, func(t *testing.T, c *cluster) {
+					entries := words(strings.Repeat("x", size), 2+(600<<10)/size)
+					c.writeBesideHalted("Apply", entries, others%2, others)
+					c.requireAllAfterAPowerCut(entries)
+				})
+			})
+		}
+	}
+}
+
+func TestOtherGroupsGoOnWritingBesideALargeLogThatCannotBeSaved(t *testing.T) {
 	if knownbug.Open(t, "A44", "beside a halted group") {
 		return
 	}
-	scenario(t, func(t *testing.T, c *cluster) { c.writeBesideHalted([]string{strings.Repeat("x", 600<<10)}, 100) })
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.writeBesideHalted("Capture", []string{strings.Repeat("x", 600<<10)}, 0, 100)
+	})
+}
+
+func (c *cluster) requireAllAfterAPowerCut(entries []string) {
+	c.decorate = nil
+	for id, disk := range map[rpc.NodeID]*vfstest.Memory{1: c.crash(1), 2: c.crash(2), 3: c.crash(3)} {
+		c.start(id, disk)
+	}
+	for id := range c.nodes {
+		require.True(c.t, slices.Equal(append(entries, poison), c.read(0, id)), "node %d has other entries", id)
+	}
 }

@@ -10,7 +10,7 @@ Cause: Overload and stalls
 
 ## Known issue
 
-If a bug halts all replicas of a partition that has logged over 128 MiB since its last snapshot, their nodes cannot trim the write-ahead log, and refuse other partitions' writes too once it reaches 4 GiB. So it is if a node's halted partitions have over 1 GiB between them. Nothing is lost. Act on `TidemarkReplicaHalted` before then.
+If a bug in saving or opening a snapshot halts all replicas of a partition that has logged over 128 MiB since its last snapshot, their nodes cannot trim the write-ahead log, and refuse other partitions' writes too once it reaches 4 GiB. Nothing is lost. Act on `TidemarkReplicaHalted` before then.
 
 ## How it showed
 
@@ -37,10 +37,13 @@ The first try had that second mistake in one place: a snapshot whose opening pan
 All of a node's partitions share one write-ahead log, which is trimmed from its start. So a halted replica's entries are *carried forward* (`multiraft/core/carry.go`): read back, and written again to the newest segment.
 They are ordinary records, which the last release reads too. Each replaces the log from its first entry on, so all go into one group commit, which is on disk whole or not at all.
 
+That group commit passes through memory, so one replica may carry a 32nd of the log's limit, and all together a quarter. One very busy partition can have more.
+If an entry has halted it, it is then *salvaged* (`multiraft/core/salvage.go`): a fresh machine that serves nobody replays the entries before that one, and is saved as an ordinary snapshot. What is left to carry is the fatal entry, and the few behind it.
+
 ## What is left
 
-That group commit passes through memory, so one replica may carry a 32nd of the log's limit, and all together a quarter. An even share of 512 partitions is far less, but one very busy partition can have more.
-The fix for those is a file of their own. That is a new format, which recovery and followers that catch up must read, and it is not built.
+A replica that cannot be saved or opened, or has forked, cannot be salvaged. Nor can one whose members changed after the fatal entry.
+The fix for those is a file of their own. That is a new format, which recovery and followers that catch up must read, and it is not built. Letting the log grow beyond its limit instead would make the restart with the mended release take hours.
 
 A kill for memory still sets aside only seals and merges. The log cannot be set aside, since what it holds is acknowledged.
 
@@ -51,4 +54,4 @@ A deferred call for each entry, and for each hold of a shard's lock, which we di
 ## The tests
 
 `TestAPanicInAMachineHaltsOnlyItsGroupAndLosesNothing` and `TestAReplicaThatAlonePanicsDoesNotDrift` in `multiraft`, and `TestAShardCanBeClosedAfterAnAppendHasPanicked` in `shard`.
-`TestOtherGroupsGoOnWritingHoweverLongOneIsHalted` cuts the power around the carrying, and then reads every entry with the bug gone. `TestOtherGroupsGoOnWritingBesideAHaltedOneWithALargeLog` is marked as expected to fail.
+`TestOtherGroupsGoOnWritingHoweverLongOneIsHalted` cuts the power around the carrying, and then reads every entry with the bug gone. `TestOtherGroupsGoOnWritingBesideAHaltedOneWithALargeLog` does so around the salvage, and had been marked. `TestOtherGroupsGoOnWritingBesideALargeLogThatCannotBeSaved` is marked as expected to fail.

@@ -22,7 +22,7 @@ const (
 	carriedShareOfAll = 4
 )
 
-// carryLog begins to carry a halted replica's entries, unless they are too many or another replica's are on their way.
+// carryLog begins to carry a halted replica's entries, unless another replica's are on their way. Too many are salvaged first.
 func (r *replica) carryLog() {
 	n, l, m := r.n, &r.log, &r.machine
 	room := n.walLimit() / carriedShareOfAll
@@ -32,6 +32,10 @@ func (r *replica) carryLog() {
 		}
 	}
 	room = min(room, n.walLimit()/carriedShareOfOne, n.wal.free/2)
+	if m.haltedBytes > room && !m.salvageDue && r.maySalvage() {
+		m.salvageDue = true
+		r.markDirty()
+	}
 	if n.carrying || n.stopped || m.haltedBytes > room {
 		return
 	}
