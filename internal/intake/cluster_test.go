@@ -325,6 +325,10 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 	})
 }
 
+func (n *node) ProposeInTerm(g multiraft.Group, _ uint64, entry []byte, done func(any, error)) {
+	n.Propose(g, entry, done)
+}
+
 func (c *cluster) Replicas(p model.Partition) []rpc.NodeID {
 	return []rpc.NodeID{rpc.NodeID(1 + p%3), rpc.NodeID(1 + (p+1)%3), rpc.NodeID(1 + (p+2)%3)}
 }

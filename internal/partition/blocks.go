@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -34,9 +35,18 @@ func (r *Replica) applyCut(body []byte) error {
 	return nil
 }
 
-// ProposeBlocks proposes an encoded block.List, and waits until it is applied. A list that is not the next version does nothing.
+// ProposeBlocks is a shard.Proposer. A list that is not the next version does nothing.
 func (r *Replica) ProposeBlocks(ctx context.Context, list []byte) error {
-	_, err := r.proposeAndWait(ctx, append(newEntry(kindBlocks, len(list)), list...))
+	entry, done := append(newEntry(kindBlocks, len(list)), list...), newProposal()
+	if term, host := shard.TermOf(ctx), r.set.host.Load(); term == 0 || host == nil {
+		r.propose(entry, done.end)
+	} else if err := r.check(entry); err != nil {
+		return err
+	} else {
+		r.proposeEpoch(*host)
+		(*host).ProposeInTerm(multiraft.Group(r.id), term, entry, done.end)
+	}
+	_, err := done.await(ctx)
 	return err
 }
 

@@ -62,6 +62,10 @@ func (h host) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 	done(h.Apply(uint64(len(h.entries)), entry))
 }
 
+func (h host) ProposeInTerm(g multiraft.Group, _ uint64, entry []byte, done func(any, error)) {
+	h.Propose(g, entry, done)
+}
+
 func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchResult) {
 	s.ProposeWrite(9, batches, func(result []BatchResult, err error) {
 		require.NoError(t, err)

@@ -36,6 +36,7 @@ import (
 // Host is what replicas need of the node's multiraft.Host.
 type Host interface {
 	Propose(g multiraft.Group, entry []byte, done func(result any, err error))
+	ProposeInTerm(g multiraft.Group, term uint64, entry []byte, done func(result any, err error))
 	Linger(spread time.Duration)
 	Status(g multiraft.Group) (multiraft.Status, bool)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -22,6 +21,11 @@ import (
 type lossCounter struct {
 	soleLeadership
 	losses int
+	term   uint64
+}
+
+func (c *lossCounter) Confirm(context.Context, model.Partition) (Standing, error) {
+	return Standing{Term: c.term}, nil
 }
 
 func (c *lossCounter) NoteLoss(context.Context, model.Partition) error {
@@ -299,25 +303,31 @@ func TestALateHeadOfAnEarlierLineCostsAHealthyPartitionNoPoint(t *testing.T) {
 
 // The second replica finds no head while the first is about to write one. Its proposal is logged only after the first has sealed again.
 func TestALateProposalOfALineMarksNoLogThatLacksNothing(t *testing.T) {
-	if knownbug.Open(t, "V302", "the log is marked") {
-		return
-	}
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared)
 	sealValue(t, r, longAgo, 1)
 	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), blockstore.HeadName))
 	var late []byte
+	var lateTerm uint64
+	enterTerm := func(leader bucketUser, term uint64) { leader.store.cfg.Leadership.(*lossCounter).term = term }
+	enterTerm(r[0], 1)
 	require.NoError(t, r[0].SaveHead(t.Context(), func(ctx context.Context, list []byte) error {
 		require.NoError(t, publishTo(t, r)(ctx, list))
-		require.Error(t, r[1].SaveHead(ctx, func(_ context.Context, list []byte) error {
-			late = list
+		enterTerm(r[1], 2)
+		require.Error(t, r[1].SaveHead(t.Context(), func(ctx context.Context, list []byte) error {
+			late, lateTerm = list, TermOf(ctx)
 			return context.DeadlineExceeded
 		}))
 		return nil
 	}))
 	endPeriod(2, longAgo+1, r...)
+	enterTerm(r[0], 3)
 	_, _ = r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error { // Its list may lose.
-		return errors.Join(publishTo(t, r)(ctx, late), publishTo(t, r)(ctx, list))
+		// The second leads again in term 4, and the log takes its proposal unless that is bound to an earlier term.
+		if lateTerm == 0 {
+			require.NoError(t, publishTo(t, r)(ctx, late))
+		}
+		return publishTo(t, r)(ctx, list)
 	})
 	leadToTheEnd(t, 2, r...)
 	require.False(t, r[0].isMarked(), "the log is marked")

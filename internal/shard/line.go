@@ -33,7 +33,8 @@ func (c *commit) beginLine() error {
 		objects = append(objects, later...)
 	}
 	// Without a head, only the listing can show that the log has gone back. So the log is asked after that too.
-	if _, err := c.confirm(); err != nil {
+	standing, err := c.confirm()
+	if err != nil {
 		return err
 	}
 	wentBack := c.head != nil || c.base.HasSuccessor(objects) || c.base.LacksSetAside(objects)
@@ -50,7 +51,8 @@ func (c *commit) beginLine() error {
 			return err
 		}
 	}
-	if err := c.propose(c.ctx, next.Encode()); err != nil {
+	// The leader of a later term may have gone on with the logged line meanwhile, and this would take the place of its next list.
+	if err := c.propose(context.WithValue(c.ctx, termKey{}, standing.Term), next.Encode()); err != nil {
 		return err
 	}
 	if c.base, _ = c.lists(); c.base.Line.Seed != next.Line.Seed {

@@ -14,7 +14,16 @@ import (
 )
 
 // A Proposer writes an encoded list of blocks to the partition's log, and returns once this replica has applied it.
+// If TermOf gives a term, the list must be logged in that one or not at all.
 type Proposer func(ctx context.Context, list []byte) error
+
+type termKey struct{}
+
+// TermOf returns the term to which a Proposer's context binds it, or 0.
+func TermOf(ctx context.Context) uint64 {
+	term, _ := ctx.Value(termKey{}).(uint64)
+	return term
+}
 
 // A compaction is one attempt to publish the next version of the list.
 type compaction struct {

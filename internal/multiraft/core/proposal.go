@@ -47,6 +47,15 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 	}
 }
 
+// ProposeInTerm is Propose, unless the group is in another term. A leader's queue ends with its term.
+func (n *Node) ProposeInTerm(g Group, term uint64, entry []byte, done func(result any, err error)) {
+	if r := n.replicas[g]; r != nil && r.term != term {
+		done(nil, &NotLeader{})
+		return
+	}
+	n.Propose(g, entry, done)
+}
+
 // Queued returns how many proposals have come since the last Flush.
 func (n *Node) Queued() int { return n.queued }
 

@@ -97,6 +97,10 @@ func (l *life) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 	})
 }
 
+func (l *life) ProposeInTerm(g multiraft.Group, _ uint64, entry []byte, done func(any, error)) {
+	l.Propose(g, entry, done)
+}
+
 func (r *replica) leading() bool { return r != nil && r.alive() && r.terms[r.log.id].Load() != 0 }
 
 func (r *replica) answer(p *proposal, result any, err error) {
