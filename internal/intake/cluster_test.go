@@ -70,6 +70,7 @@ type cluster struct {
 	// lostOutcomes counts down the entries of points that are applied, although their leader cannot say so.
 	lostOutcomes atomic.Int64
 	slowPoints   atomic.Int64 // how much longer than commitTime an entry of points takes
+	slowLists    atomic.Int64 // how long it takes to list a partition's dropped series
 
 	mu         sync.Mutex
 	leaders    [partitions]rpc.NodeID
@@ -214,7 +215,11 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.metrics = prometheus.NewRegistry()
 	n.containment = containment.New(containment.Config{
 		Catalog: nodeCatalog{c, n}, Network: n, Clock: &c.clock, CountActive: n.store.CountActive, Replicas: n.set,
-		CatchUp: n.catchUp,
+		CatchUp: n.catchUp, Recorded: func(string) map[string]bool { return nil },
+		ListActive: func(ctx context.Context, sel shard.Selection, counts func(model.Labels) (bool, error)) ([]model.SeriesID, error) {
+			time.Sleep(time.Duration(c.slowLists.Load()))
+			return n.store.ListActive(ctx, sel, counts)
+		},
 	})
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,

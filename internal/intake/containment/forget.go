@@ -49,6 +49,19 @@ func (s *Service) Release(ctx context.Context, id string, active map[model.Parti
 	return max(released, forgotten), true
 }
 
+// MayRelease reports whether a tenant has dropped series that still count, or may have since some leader does not say.
+func (s *Service) MayRelease(ctx context.Context, t *tenant.Tenant) bool {
+	if t.Settings.MetricRelabelConfigs == "" {
+		return false
+	}
+	var dropped int
+	_, _, done := s.forgetDropped(ctx, t, nil, func(all int) int {
+		dropped = all
+		return all
+	})
+	return dropped > 0 || !done
+}
+
 // forgetDropped takes the dropped series of a tenant, or of one metric. Given their number, room says how many may stay.
 // It returns the last answer of each partition, how many series those have let go, and whether all have done their part.
 func (s *Service) forgetDropped(ctx context.Context, t *tenant.Tenant, metric []string, room func(dropped int) int) (_ census, forgotten int, done bool) {

@@ -263,6 +263,11 @@ func (l *Limiter) seriesWithinLimits(ctx context.Context, t *tenant.Tenant, fres
 	if first < 0 {
 		return nil, nil
 	}
+	// The quota owner has little time to have dropped series forgotten, and goes on without their room if that runs out.
+	if !g.byRate && l.owner.containment != nil && l.owner.containment.MayRelease(ctx, t) {
+		return g.allowed, Refuse(Unavailable, recountAfter,
+			"tenant %s needs the room of the series that its rules drop, which is not free yet. Points of its existing series are stored", t.ID)
+	}
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	refusal = refuseSeries(t, &g, blame("; the metric growing fastest is", &state.growing))

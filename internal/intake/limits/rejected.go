@@ -20,6 +20,8 @@ type Containment interface {
 	AreFull(ctx context.Context, t *tenant.Tenant, now time.Time, owners []rpc.NodeID, pools []Pool, endedBefore int64) bool
 	// Dropped counts the active series that a tenant's metric_relabel_configs drop.
 	Dropped(ctx context.Context, tenant string) int
+	// MayRelease reports false only if the leaders of all partitions have no such series.
+	MayRelease(ctx context.Context, t *tenant.Tenant) bool
 	// Release has as many of those forgotten as are needed, and returns how many of the active ones no longer count.
 	Release(ctx context.Context, tenant string, active map[model.Partition]int, needed int) (released int, ok bool)
 }
