@@ -113,6 +113,9 @@ func (in *Intake) storePart(ctx context.Context, j *job, r *request) (Written, e
 		if err := in.confirmSettings(ctx, r, in.restsOnSettings(b, r)); err != nil {
 			return Written{}, err
 		}
+		if err := in.checkSettingsOfExemplars(ctx, b, r); err != nil {
+			return Written{}, err
+		}
 		stored, err := in.storeExemplars(ctx, b, r)
 		return Written{Exemplars: stored}, cmp.Or(err, b.Invalid())
 	}
@@ -218,6 +221,9 @@ func (in *Intake) writeSeries(ctx context.Context, j *job, r *request) error {
 	}
 	if err := in.awaitAside(ctx, j, r); err != nil {
 		return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+	}
+	if err := in.keepRivalsApart(ctx, j, r); err != nil {
+		return err
 	}
 	class := forward.Live
 	if r.Backfill {
