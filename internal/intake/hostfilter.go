@@ -29,6 +29,8 @@ type hostFilter struct {
 	open map[string]openHost
 	// agents has the hosts whose Agents have signed the request.
 	agents map[string]bool
+	// spared has those that may yet announce, and that the request does not wait for.
+	spared []string
 	// tags has the sets that those hosts have had in the request's span, once isSettled. If isUnknown, they could not be read.
 	tags                 map[string][]model.Labels
 	isSettled, isUnknown bool
@@ -68,7 +70,7 @@ func (f *hostFilter) Drops(series model.Labels) (bool, error) {
 		was := f.open[string(host)]
 		f.open[string(host)] = openHost{was.lacksKey || isKnownKey, was.isDropped || drops}
 		return false, nil
-	case f.isUnknown:
+	case f.isUnknown || isAmong(f.spared, host):
 		return false, nil
 	}
 	for _, tags := range f.tags[string(host)] {
@@ -77,6 +79,11 @@ func (f *hostFilter) Drops(series model.Labels) (bool, error) {
 		}
 	}
 	return drops, err
+}
+
+func isAmong(sorted []string, host []byte) bool {
+	_, found := slices.BinarySearch(sorted, string(host))
+	return found
 }
 
 // isStamped reports whether a series' host has stamps, and the series all their keys.
@@ -115,11 +122,9 @@ func (in *Intake) filterByHostTags(ctx context.Context, j *job, r *request) erro
 	if f.isSettled = true; len(f.open) == 0 {
 		return nil
 	}
-	// A flush waits only to save a series, and not for the hosts that its Agent reports on, which announce nothing.
 	isAwaited := func(host string) bool {
 		wait, _ := in.awaited.Get(awaitedHost{r.Tenant, host})
-		mayAnnounce := f.agents[host] || (f.agents == nil && r.Pace == tenant.DatadogPace())
-		return f.open[host].isDropped && mayAnnounce && !r.Backfill && !wait.isOver
+		return f.open[host].isDropped && (f.agents != nil || r.Pace == tenant.DatadogPace()) && !r.Backfill && !wait.isOver
 	}
 	hosts := slices.DeleteFunc(slices.Sorted(maps.Keys(f.open)), func(host string) bool { return !f.open[host].lacksKey && !isAwaited(host) })
 	if len(hosts) > 0 {
@@ -129,12 +134,13 @@ func (in *Intake) filterByHostTags(ctx context.Context, j *job, r *request) erro
 		f.isUnknown = err != nil
 	}
 	// Every host's wait begins with the first try.
-	silent := slices.DeleteFunc(hosts, func(host string) bool {
+	f.spared = slices.DeleteFunc(hosts, func(host string) bool {
 		return f.isUnknown || !isAwaited(host) || !in.awaitsAnnouncement(awaitedHost{r.Tenant, host}, f.tags[host] != nil)
 	})
-	if len(silent) > 0 {
+	// The hosts that an Agent only reports on seldom announce, so their series are kept meanwhile instead.
+	if i := slices.IndexFunc(f.spared, func(host string) bool { return f.agents == nil || f.agents[host] }); i >= 0 {
 		return limits.Refuse(limits.Unavailable, 5*time.Second,
-			"the tenant's metric_relabel_configs may go by the tags of host %.200q, which its Agent has yet to announce", silent[0])
+			"the tenant's metric_relabel_configs may go by the tags of host %.200q, which its Agent has yet to announce", f.spared[i])
 	}
 	return j.builder.FilterAgain()
 }

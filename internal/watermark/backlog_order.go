@@ -9,8 +9,8 @@ import "slices"
 // of each such request begins there, and passes that on to the next. A sender that is always late holds no longer than
 // its points are from before the outage's end. If the date is ahead, new points seem to be so too: see mayBeByWrongDate.
 //
-// A backlog that is interrupted has not ended. Its last stored request holds until the next, for as long as the sender is
-// cut off or its tries fail. Later troubles do not inherit that hold, or one that stays behind would never get past it.
+// A backlog that is interrupted has not ended. Its last stored request holds until the next, for as long as the sender's tries
+// fail. Refusals do not inherit that hold, or a sender that stays behind would never get past it. The silence of its source does.
 
 // keptBack is the time of an outage, in which a sender may have kept its points back.
 type keptBack struct {
@@ -75,14 +75,18 @@ func (s *State) noteFailureInBacklog(t *trouble, h *Hold) {
 	}
 }
 
-// noteCutInBacklog awaits a source that has been silent since about the backlog's last request, and its retry afterwards.
-func (s *State) noteCutInBacklog(team *team, t *trouble) {
-	// A sender's other queues stop within this time of the one that made that request.
+// backlogCutWith returns where the outage began whose backlog a source was delivering as it fell silent. c may be nil.
+func (s *State) backlogCutWith(c *source) ceiling {
+	// A sender's other queues stop within this time of the one that made the backlog's last request.
 	const otherQueues = 10 * second
-	stoppedWithIt := func(d *doubt) bool {
-		return !d.closed && d.source != nil && max(d.source.last-t.backlog.since, t.backlog.since-d.source.last) <= otherQueues
+	from := unlimited()
+	if c == nil {
+		return from
 	}
-	if team != nil && s.isOutagesBacklog(t) && slices.ContainsFunc(team.doubts, stoppedWithIt) {
-		t.backlog.longest = max(t.backlog.longest, s.now+team.Horizon)
+	for _, t := range s.troubles[c.team.Tenant] {
+		if s.isOutagesBacklog(t) && max(c.last-t.backlog.since, t.backlog.since-c.last) <= otherQueues {
+			from = from.lower(t.from)
+		}
 	}
+	return from
 }

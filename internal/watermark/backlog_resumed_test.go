@@ -112,3 +112,16 @@ func TestOtherSendersFailuresDoNotProlongABacklog(t *testing.T) {
 	}
 	require.Greater(t, b.state.MarkFor(b.terms), b.began+minute)
 }
+
+func TestASourceThatEndsWithItsBacklogHoldsNoMoreThanAnySilentOne(t *testing.T) {
+	b := newBacklogger(t, outages()["a cut"])
+	b.add(b.terms, "us", 5)
+	for at := b.began; at < b.back; at += 2 * second {
+		b.store(at)
+	}
+	stop(b.hosts, true)
+	b.pass(10 * minute)
+	for _, awaited := range b.outlook(b.terms).Troubles {
+		require.Equal(t, model.SourceID("eu"), awaited.Via, "other sources' series are awaited")
+	}
+}

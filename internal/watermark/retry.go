@@ -128,7 +128,6 @@ func (s *State) awaitBacklogs(shard Shard) {
 	const nextHold = 3 * second
 	for tenant, troubles := range s.troubles {
 		for _, t := range troubles {
-			s.noteCutInBacklog(s.teams[tenant], t)
 			until := min(t.backlog.longest, s.now+nextHold)
 			if t.until >= until {
 				continue

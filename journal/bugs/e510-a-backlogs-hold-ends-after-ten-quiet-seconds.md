@@ -13,18 +13,20 @@ A cut or a refusal in the middle of a backlog inherited only the last three minu
 
 ## The fix
 
-The hold of an outage's backlog waits a whole horizon for the sender's next request. That time does not run while its source is silent, or while requests with points of that outage fail (`watermark/backlog_order.go`). It needs cluster version 12.
+The hold of an outage's backlog waits a whole horizon for the sender's next request. That time does not run while requests with points of that outage fail. If its source falls silent, that wait begins where the outage did (`watermark/backlog_order.go`). It needs cluster version 12.
 
 Two other ways lost on paper:
 
 - **Hold a horizon after every old request.** Each outage would end later by the senders' backoff, also when they catch up at once.
-- **Let refusals and silences inherit the whole outage.** Each of them is an outage with a later end, and so renews the hold. A sender that stays a minute behind under throttling would stop the watermark for good.
+- **Let refusals inherit the whole outage.** Each of them is an outage with a later end, and so renews the hold. A sender that stays a minute behind under throttling would stop the watermark for good.
 
 Our first try still failed after refusals. One refusal stood for the backlog's trouble, which was then dropped, and the next refusal inherited three minutes.
 
+We also kept the backlog's own hold for as long as its source was silent. That was [G365](g365-a-host-that-ends-with-its-backlog-holds-all-aggregates.md).
+
 ## What it costs
 
-If the series by which a backlog is followed has ended, the watermark moves up to 90 s after the last old request, where it took 45.
+If the series by which a backlog is followed has ended, the watermark moves up to 90 s after the last old request, where it took 45. A source that is cut off again and again, and never catches up between, keeps the watermark at its first cut.
 
 ## The tests
 

@@ -12,7 +12,7 @@ An outside test of 5805f5d4 found it. A tenant dropped `env=dev`. An Agent's flu
 
 ## The fix
 
-A flush waits only for a host with a series that would be dropped as it is. If it has `datadog.agent.running`, it waits only for that series' host. Otherwise all its hosts' waits begin together.
+A flush waits only for a host with a series that would be dropped as it is. If it has `datadog.agent.running`, it waits only for that series' host, and [keeps the others' series](g364-a-keep-rule-drops-a-host-that-another-agent-reports.md). Otherwise all its hosts' waits begin together.
 
 So under a rule that drops by a tag, a new Agent's first flush can be stored although its host turns out to have that tag.
 

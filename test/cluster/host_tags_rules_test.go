@@ -55,6 +55,7 @@ func TestAFlushDoesNotWaitForTheHostsThatItsAgentReportsOn(t *testing.T) {
 		d.announce("a", "env:prod")
 		a := call("POST", base+"/datadog/api/v1/series", `{"series": [`+strings.Join(flush, ", ")+`]}`, d.headers...)
 		require.NotContains(t, a.body, "has yet to announce", rule)
+		require.NotEmpty(t, d.ask(`{__name__="vm.cpu"}`, now), "its host may yet announce the tag that keeps it")
 	}
 }
 
