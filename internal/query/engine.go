@@ -239,7 +239,8 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
 	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
-	next.stats.Calls, next.lateHalves, next.options.looksSmall = r.finish().Calls, r.lateHalves, false
+	next.stats.Calls, next.options.looksSmall = r.finish().Calls, false
+	next.lateHalves, next.lateAfter = r.lateHalves, r.lateAfter
 	switch {
 	case errors.Is(err, errLateHalf), errors.Is(err, errOldRetention):
 	case errors.Is(err, errResharded):

@@ -45,9 +45,6 @@ func TestWithoutUpAStampedSeriesOfOneScrapeStandsBesideItsSuccessorNoLongerThanO
 
 // The selection of the siblings alone is over the rule's memory.
 func TestARuleSeesOneRoleAmongSiblingsThatFarExceedItsMemory(t *testing.T) {
-	if knownbug.Open(t, "W2100", "roles at") {
-		return
-	}
 	p := newPairedNode(t)
 	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Memory: 4 << 20})
 	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
@@ -70,9 +67,6 @@ func TestARuleSeesOneRoleAmongSiblingsThatFarExceedItsMemory(t *testing.T) {
 
 // Only the other half has the series, as if its own rule recorded it. That half stops after the first point.
 func TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut(t *testing.T) {
-	if knownbug.Open(t, "W2150", "left out in silence") {
-		return
-	}
 	answerIfScrapedUntil := func(last float64) *query.Answer {
 		p, target := newPairedNode(t), changingTarget{instance: "i", steady: []string{"up"}, roleAt: changingAt()}
 		p.Write("t", target.scrapedBy(p.preferred, scrapeTimes(15, 0, 300), 0, neverFails)...)
@@ -85,5 +79,13 @@ func TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut(t *testing.T) {
 	}
 	require.Len(t, answerIfScrapedUntil(172).Value, 1)
 	a := answerIfScrapedUntil(157)
-	require.True(t, len(a.Value.(promql.Vector)) == 1 || !a.Complete || len(a.Warnings) > 0, "the series is left out in silence")
+	require.Len(t, a.Value.(promql.Vector), 1, "the series is left out in silence")
+}
+
+func TestALabelThatFlapsInAHalfsLastScrapeIsNotShown(t *testing.T) {
+	p, target := newPairedNode(t), changingTarget{instance: "i", steady: []string{"up"}, roleAt: changingAt()}
+	p.Write("t", target.scrapedBy(p.preferred, scrapeTimes(15, 0, 600), 0, neverFails)...)
+	target.roleAt = changingAt(155)
+	p.Write("t", target.scrapedBy(p.other, scrapeTimes(15, 7, 157), 0, neverFails)...)
+	require.Empty(t, p.graph("count(role) != 1", 100, 600, 5))
 }

@@ -103,3 +103,17 @@ func TestALateHalfHoldsNothingOfAnotherPairThatHasOnlyItsNamesake(t *testing.T) 
 	require.Empty(t, pages)
 	require.Zero(t, lagging)
 }
+
+// E282: an early pass starts from alerts that were found with the preferred half, and must not change halves where nothing was late.
+func TestALateHalfIsPassedOverOnlyFromWhenItFellBehind(t *testing.T) {
+	p := newPairedNode(t)
+	for metric, until := range map[string]float64{"x": 700, "y": 760} {
+		p.send(metric, "h", p.preferred, func(float64) float64 { return 1 }, scrapeTimes(15, 0, until)...)
+		p.send(metric, "h", p.other, func(float64) float64 { return 2 }, scrapeTimes(15, 7, heldUntil+15)...)
+	}
+	pages, lagging := p.earlyPass("x + y > 2 and on() vector(time() - " + fmt.Sprint(epoch/1000) + ") < 700")
+	require.Empty(t, pages, "the other half is read while the preferred one was punctual")
+	require.Zero(t, lagging)
+	pages, _ = p.earlyPass("x + y == 4")
+	require.Len(t, pages, 18, "the steps from the other half's first scrape that is not a repeat")
+}

@@ -11,13 +11,16 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// errLateHalf has a read start again, without what the late halves of pairs have sent beyond the watermark.
+// errLateHalf has a read start again, without what the late halves of pairs have sent since they fell behind.
 var errLateHalf = errors.New("a half of a pair is late")
 
 // noteLateHalves fails if the replies name a late half that the read has not passed over.
 func (r *read) noteLateHalves(replies []*scan.Reply) (err error) {
 	for _, reply := range replies {
 		for _, rank := range reply.Work.LateHalves {
+			if after := max(reply.Work.LateAfter, r.options.Outlook.Tenant); len(r.lateHalves) == 0 || after < r.lateAfter {
+				r.lateAfter, err = after, errLateHalf
+			}
 			if !slices.Contains(r.lateHalves, rank) {
 				r.lateHalves, err = append(slices.Clip(r.lateHalves), rank), errLateHalf
 			}

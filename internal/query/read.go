@@ -85,8 +85,9 @@ type read struct {
 	slice *scan.Slice
 	// hasPairs says that the nodes have met pairs.
 	hasPairs bool
-	// lateHalves are the ranks of the halves that this or an earlier attempt has found late.
+	// lateHalves are the ranks of the halves that this or an earlier attempt has found late, and lateAfter is from when.
 	lateHalves []uint64
+	lateAfter  int64
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// recoveries are those that the nodes have reported, and losses those that the catalog knows of.
@@ -491,7 +492,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	q.Raw = q.Raw || (!r.options.Estimate && !r.tenant.Settings.EstimateLongQueries && q.Estimates())
 	q.FollowsTargets = true
 	if len(r.lateHalves) > 0 {
-		q.LateHalves, q.LateAfter = r.lateHalves, r.options.Outlook.Tenant
+		q.LateHalves, q.LateAfter = r.lateHalves, r.lateAfter
 	}
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)

@@ -75,6 +75,13 @@ type Selection struct {
 	wantsEvicted func(model.SeriesID) bool
 	// wantsInMemory is the same for the others.
 	wantsInMemory func(model.SeriesID) bool
+	// oneIn, unless it is 0, says about how few of the matching series are wanted.
+	oneIn int
+}
+
+// Thin has Select take only the wanted series, which are about one in so many, and pay for no others. It must want both halves of a pair, or neither.
+func (sel *Selection) Thin(oneIn int, wants func(model.SeriesID) bool) {
+	sel.oneIn, sel.wantsEvicted, sel.wantsInMemory = oneIn, wants, wants
 }
 
 func (sel *Selection) skips(b *sealedBlock) bool {

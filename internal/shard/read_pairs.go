@@ -108,11 +108,21 @@ func (r *pairRead) read(ctx context.Context, steps pair.Steps) (minT int64, err 
 	return minT, nil
 }
 
+// mayBeOverruled reports whether the leader has had the series so briefly that a reload may have yet to reach a more preferred half.
+// The first of several halves is taken for the most preferred, which spares a pair's new series the search.
+func (r *pairRead) mayBeOverruled(leader int, t int64) bool {
+	first, _ := r.pairs.latest.latest(leader).lifetime.Bounds()
+	return (leader > r.from || r.to-r.from == 1) && first >= pair.Before(t, pair.History)
+}
+
 // readLatest reads the few newest points of the leader, and if need be of the others. It reports whether the leader's last is what
 // an instant selector sees at some time.
 func (r *pairRead) readLatest(ctx context.Context, t int64) (isEnough bool, _ error) {
 	p := r.buffer.pair
 	next, err := r.readLeader(ctx, &r.pairs.latest)
+	if err == nil && r.mayBeOverruled(next-1, t) {
+		return false, nil
+	}
 	isSteady := err == nil && p.IsSteadyAt(t) && r.mayLeaveOut(next)
 	r.setNeedsBoth(!isSteady)
 	if isSteady || r.mayDispute() {

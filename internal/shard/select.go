@@ -96,7 +96,7 @@ func (s *Store) findSeries(ctx context.Context, sel Selection, memory budget.Pay
 	if err != nil {
 		return nil, err
 	}
-	expected := f.matched()
+	expected := f.matched() / max(sel.oneIn, 1)
 	if sel.MaxSeries > 0 {
 		expected = min(expected, sel.MaxSeries)
 	}

@@ -179,16 +179,22 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 	}
 	slices.Sort(periods)
 	var hearings []hearing
-	target, isAlone := pair.TargetOf(s.Labels), true
+	target, isAlone, metric := pair.TargetOf(s.Labels), true, ""
+	if s.IsReport() {
+		metric = pair.UpMetric
+	}
 	for _, from := range slices.Compact(periods) {
 		// A change needs some history on either side.
-		h, err := w.hear(ctx, s, WitnessSearch{Target: target, Span: pair.Span{MinT: from - 2*pair.History, MaxT: from + witnessPeriod + pair.History}})
+		h, err := w.hear(ctx, s, WitnessSearch{target, pair.Span{MinT: from - 2*pair.History, MaxT: from + witnessPeriod + pair.History}, metric})
 		failure = cmp.Or(failure, err) // The Neighbours hear of every period at once.
 		hearings, isAlone = append(hearings, h), isAlone && s.IsAlone(h.found)
 	}
+	for _, h := range hearings {
+		s.Overrule(h.found)
+	}
 	// Without an instance, a series' own times may be anything, such as those of a rule.
 	isUnwitnessed := target.Instance == "" && !slices.ContainsFunc(hearings, func(h hearing) bool { return h.knowsSiblings })
-	if failure != nil || isAlone || isUnwitnessed {
+	if failure != nil || isAlone || isUnwitnessed || s.IsReport() {
 		return failure
 	}
 	s.SetScrapes(w.scrapesFor(s, hearings))
@@ -198,6 +204,12 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 			s.Hold(span, siblings)
 		}
 	}
+	for _, span := range s.Orphans(changes) {
+		siblings, err := w.siblings(WitnessSearch{target, span, s.metric()}, GiveUp)
+		if failure = cmp.Or(failure, err); siblings != nil {
+			s.Adopt(span, siblings)
+		}
+	}
 	return failure
 }
 
@@ -205,7 +217,7 @@ func (w *Witnesses) TellScrapes(ctx context.Context, s Subject, changes []int64)
 func (w *Witnesses) TellLead(ctx context.Context, s Subject, span pair.Span) error {
 	for _, history := range histories {
 		h, err := w.hear(ctx, s, WitnessSearch{pair.TargetOf(s.Labels), pair.Span{MinT: pair.Before(span.MinT, history), MaxT: span.MaxT}, pair.UpMetric})
-		if err != nil || s.IsAlone(h.found) {
+		if s.Overrule(h.found); err != nil || s.IsAlone(h.found) {
 			return err
 		}
 		if s.Follow(h.found, h.own); !s.LeadNeedsLongHistory(span.MinT) {
@@ -230,6 +242,10 @@ func (h hearing) hasUp() bool {
 	return slices.ContainsFunc(h.own, func(i int) bool { return h.found[i].IsUp() })
 }
 
+func (h hearing) mayBeReloaded() bool {
+	return slices.ContainsFunc(h.own, func(i int) bool { return h.found[i].MayBeReloaded() })
+}
+
 // hear searches for a series' witnesses, no further than it must: on this node, then for up, and then for its siblings.
 func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (h hearing, _ error) {
 	h.WitnessSearch = search
@@ -249,11 +265,14 @@ func (w *Witnesses) hear(ctx context.Context, s Subject, search WitnessSearch) (
 			if err != nil {
 				return h, err
 			}
-			found = slices.Concat(h.found, found)
+			if found = slices.Concat(h.found, found); fetchesUp {
+				found = pair.NoteReloads(found)
+			}
 			w.found.keep(h.searchSoFar, found)
 		}
 		h.found, h.own = found, s.OwnWitnesses(found, s.Labels, search.MinT, search.MaxT)
-		if !fetchesUp && w.neighbours != nil && w.neighbours.MayBeSplit(search.Span) {
+		// The up that has replaced its own, or that its own has replaced, may be in any partition.
+		if !fetchesUp && ((w.neighbours != nil && w.neighbours.MayBeSplit(search.Span)) || h.mayBeReloaded()) {
 			continue
 		}
 		// Those that replace each other may all begin with the series, and know nothing of the time before.

@@ -502,6 +502,8 @@ type ScanReply struct {
 	Overdue         bool   `protobuf:"varint,104,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// The ranks of halves that are late for some series, of which a less preferred half has come further.
 	LateHalves []uint64 `protobuf:"fixed64,110,rep,packed,name=late_halves,json=lateHalves,proto3" json:"late_halves,omitempty"`
+	// The time until which those are whole. Earlier releases neither send nor read it.
+	LateAfter int64 `protobuf:"varint,180,opt,name=late_after,json=lateAfter,proto3" json:"late_after,omitempty"`
 	// The partitions of which no replica has given the witnesses that some pairs needed to choose their halves.
 	Unwitnessed []uint32 `protobuf:"varint,111,rep,packed,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	// Some pairs needed more witnesses than may be fetched.
@@ -740,6 +742,13 @@ func (x *ScanReply) GetLateHalves() []uint64 {
 	return nil
 }
 
+func (x *ScanReply) GetLateAfter() int64 {
+	if x != nil {
+		return x.LateAfter
+	}
+	return 0
+}
+
 func (x *ScanReply) GetUnwitnessed() []uint32 {
 	if x != nil {
 		return x.Unwitnessed
@@ -886,7 +895,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\rtells_applied\x18\x83\x01 \x01(\bR\ftellsApplied\x12 \n" +
 	"\brevision\x18\x96\x01 \x01(\x04H\x01R\brevision\x88\x01\x01B\r\n" +
 	"\v_generationB\v\n" +
-	"\t_revision\"\xce\a\n" +
+	"\t_revision\"\xee\a\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -919,7 +928,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\awaiting\x18g \x01(\bR\awaiting\x12\x18\n" +
 	"\aoverdue\x18h \x01(\bR\aoverdue\x12\x1f\n" +
 	"\vlate_halves\x18n \x03(\x06R\n" +
-	"lateHalves\x12 \n" +
+	"lateHalves\x12\x1e\n" +
+	"\n" +
+	"late_after\x18\xb4\x01 \x01(\x03R\tlateAfter\x12 \n" +
 	"\vunwitnessed\x18o \x03(\rR\vunwitnessed\x12,\n" +
 	"\x12too_many_witnesses\x18p \x01(\bR\x10tooManyWitnesses\x12 \n" +
 	"\vkept_points\x18\x82\x01 \x01(\x03R\n" +

@@ -71,7 +71,7 @@ func (x *execution) end() Work {
 		x.cfg.Spent(x.Request.Tenant, x.Background, x.points.Load(), x.job.Charged())
 	}
 	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Rivals: x.rivals, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(),
-		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy, charged: x.job.Charged()}
+		KeptPoints: x.keptPoints.Load(), LateHalves: x.lateHalves.ranks, LateAfter: x.lateHalves.after, Unwitnessed: x.unwitnessed, Queued: queued, Busy: busy, charged: x.job.Charged()}
 }
 
 // Grow accounts for working memory.
@@ -258,6 +258,10 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 		selection.NeededLabels = t.KeysOn
 	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
+	// A limit must count all the series in each slice.
+	if slice := x.Slice; t.Kind == Halves && slice.From < slice.To && x.MaxSeries == 0 {
+		selection.Thin(int(Places/(slice.To-slice.From)), slice.has)
+	}
 	set, err := x.cfg.Store.Select(ctx, selection, x.lease)
 	if errors.Is(err, shard.ErrTooManySeries) {
 		return nil, TooManySeries(x.MaxSeries)

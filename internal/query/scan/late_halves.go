@@ -8,7 +8,7 @@ import (
 // A server sends one scrape in many requests, so a half that is late has come further with some series than with others.
 // Beyond the watermark those would be read from one half and these from the other, and a rule would compare two scrapes.
 // So the nodes name each half that is late for any of the selected series. The coordinator then asks again, and all
-// series pass over what that half has sent beyond the watermark. See journal/a-targets-half.md.
+// series pass over what that half has sent since it first fell behind with any of them. See journal/a-targets-half.md.
 
 // progress is how far one half of a pair has come.
 type progress struct {
@@ -24,6 +24,8 @@ type progress struct {
 type lateHalves struct {
 	mu    sync.Mutex
 	ranks []uint64
+	// after is the earliest of their own watermarks, if there are any.
+	after int64
 }
 
 // note takes the halves of one pair, the preferred first.
@@ -31,6 +33,9 @@ func (l *lateHalves) note(halves []progress) {
 	for i, h := range halves {
 		if h.isAwaited && slices.ContainsFunc(halves[i+1:], func(other progress) bool { return other.unbroken > h.watermark }) {
 			l.mu.Lock()
+			if len(l.ranks) == 0 || h.watermark < l.after {
+				l.after = h.watermark
+			}
 			if !slices.Contains(l.ranks, h.sender) {
 				l.ranks = append(l.ranks, h.sender)
 			}

@@ -75,6 +75,8 @@ type Work struct {
 	Disputed bool
 	// LateHalves has the ranks of the halves that are late for some series, of which a less preferred half has come further.
 	LateHalves []uint64
+	// LateAfter is the time until which they are whole. It is 0 from a node of an earlier release.
+	LateAfter int64
 	// Unwitnessed says why some pairs may have chosen their halves wrongly.
 	Unwitnessed Unwitnessed
 	// Behind is the wait for replicas to apply their logs.
@@ -91,7 +93,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Rivals: p.Work.Rivals, Disputed: p.Work.Disputed,
-		LateHalves: p.Work.LateHalves, Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+		LateHalves: p.Work.LateHalves, LateAfter: p.Work.LateAfter, Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 		Unwitnessed: convert[uint32](p.Work.Unwitnessed.Partitions), TooManyWitnesses: p.Work.Unwitnessed.TooMany, KeptPoints: p.Work.KeptPoints,
 		FoundWatermark: p.Hold.Found, UnseenWatermark: p.Hold.Unseen, Refusal: []byte(p.Hold.Refusal), Waiting: p.Hold.Waiting, Overdue: p.Hold.Overdue,
 	}
@@ -151,7 +153,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 			Refusal: string(m.Refusal), Waiting: m.Waiting, Overdue: m.Overdue,
 		},
 		Work: Work{
-			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Rivals: m.Rivals, Disputed: m.Disputed, LateHalves: m.LateHalves,
+			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Rivals: m.Rivals, Disputed: m.Disputed, LateHalves: m.LateHalves, LateAfter: m.LateAfter,
 			Unwitnessed: Unwitnessed{convert[model.Partition](m.Unwitnessed), m.TooManyWitnesses},
 			Series:      m.Series, Points: m.Points, KeptPoints: m.KeptPoints, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},

@@ -40,7 +40,7 @@ func mostSiblings(families int, minT, maxT int64) int64 {
 	return int64(ofEach*families) + points/(1+(maxT-minT)/interval)
 }
 
-// A rule that finds more takes one in sampleOf of them, or reads them all in so many slices.
+// A rule that finds more takes one in sampleOf of them, or reads them all in so many slices. It halves a slice that does not fit.
 const sampleOf, siblingSlices = 256, 32
 
 // A witnessFetch gets from some partitions what some searches for a task's series ask for. The query does not ask for those
@@ -101,14 +101,19 @@ func (f *witnessFetch) fetchSiblings(ctx context.Context, effort shard.Effort) (
 	if f.isSample = effort == shard.Sample; f.isSample {
 		width, end = Places/sampleOf, Places/sampleOf
 	}
-	for from := uint32(0); from < end; from += width {
+	for from := uint32(0); from < end; {
 		lease := f.x.cfg.Memory.Lease(f.x.Tenant)
 		err := f.fetch(ctx, lease, Slice{From: from, To: from + width}, 0)
 		lease.Release()
-		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.QueryMemory {
-			return false, nil
-		} else if err != nil {
+		switch excess, ok := errors.AsType[*budget.Excess](err); {
+		case err == nil:
+			from += width
+		case !ok || excess.Limit != budget.QueryMemory:
 			return false, err
+		case width == 1:
+			return false, nil
+		default:
+			width /= 2
 		}
 	}
 	return true, nil

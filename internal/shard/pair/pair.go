@@ -18,7 +18,7 @@
 //   - The window of an anchored or smoothed range includes its anchors. See anchors.go.
 //   - A stale marker, or the report of a failed scrape, counts as a missed scrape while another half is reaching the
 //     target. See reports.go.
-//   - For an instant selector, a target's series begin and end when one half says so. See target.go.
+//   - For an instant selector, a target's series begin and end when one half says so. See target.go and reloads.go.
 //   - A choice depends on no point after its window, nor on any over [LongHistory] before it. So a step has the same
 //     value in any graph, and in a rule unless it begins at a late point.
 package pair
@@ -58,6 +58,8 @@ type Pair struct {
 	target Scrapes
 	// holds are those of the series and its siblings, and owed its own.
 	holds, owed []hold
+	// adopted are as in orphans.go.
+	adopted []place
 	// lead is as in lead.go. It keeps its memory for a series that has none.
 	lead    *Pair
 	hasLead bool
@@ -107,7 +109,7 @@ func (p *Pair) Reset(l model.Labels) {
 	p.report = ReportOf(l)
 	p.halves, p.order = p.halves[:0], p.order[:0]
 	p.stamps.reset()
-	p.holds, p.owed = p.holds[:0], p.owed[:0]
+	p.holds, p.owed, p.adopted = p.holds[:0], p.owed[:0], p.adopted[:0]
 	p.target, p.hasLead, p.changes, p.isOfScrapes = Scrapes{}, false, nil, p.report != NoReport
 	p.surveyed.isDone, p.union.isDone, p.prepared = false, false, false
 }
@@ -121,6 +123,9 @@ func (p *Pair) Add() *chunk.Points {
 	h.stored.Reset()
 	return &h.stored
 }
+
+// IsReport says whether the series is one of those that Prometheus writes about each scrape.
+func (p *Pair) IsReport() bool { return p.report != NoReport }
 
 // Halves yields the stored points of each half, the preferred first.
 func (p *Pair) Halves(yield func(int, *chunk.Points) bool) {

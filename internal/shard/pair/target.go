@@ -30,10 +30,6 @@ const slowestFollowed = History * 9 / 20
 // sureHistory is how far before its range a step can tell that a series begins. The first point that it reads may not be one's first.
 const sureHistory = History - slowestFollowed
 
-// mostSlowPoints bounds the work for a series whose every point may be a beginning. A graph of more does not follow its
-// target, and so may show a point up to two scrapes sooner than an instant query does.
-const mostSlowPoints = 48
-
 // A Sighting is a stored point of one of a target's series.
 type Sighting struct {
 	// Sender is what SetSender was told of the half.
@@ -96,17 +92,20 @@ func (p *Pair) before(at place) place {
 func (p *Pair) Changes(minT int64) (times []int64) {
 	s := p.survey()
 	from, isSlow := Before(minT, sureHistory), s.shortest > slowestFollowed && s.shortest != unknown
-	leavesOutBeginnings := isSlow && p.Count(minT) > mostSlowPoints
-	if p.report != NoReport || (s.isAllLive && (leavesOutBeginnings || (s.longest <= History && !p.beginsFrom(from)))) {
+	// A report needs witnesses only for a reload.
+	if (p.report != NoReport && isSlow) || (s.isAllLive && s.longest <= History && !p.beginsFrom(from)) {
 		return nil
 	}
 	for _, seen := range p.changesBetween(from, math.MaxInt64) {
-		if seen.Ends || !leavesOutBeginnings {
+		if p.report == NoReport || seen.Ends || p.isFirst(seen) {
 			times = append(times, seen.T)
 		}
 	}
 	return times
 }
+
+// isFirst reports whether a point is its half's first that has been read.
+func (p *Pair) isFirst(s Sighting) bool { return p.halfOf(s.Sender).stored.T[0] == s.T }
 
 // beginsFrom reports whether some half's first stored point is at some time or later.
 func (p *Pair) beginsFrom(t int64) bool {
@@ -272,6 +271,9 @@ type scrape struct {
 	interval int64
 }
 
+// overdueAt is when a change that the scrape reports would have settled.
+func (s scrape) overdueAt() int64 { return s.t + 2*s.interval + deliveryTime }
+
 func (s scrape) isSlow() bool { return s.interval > slowestFollowed }
 
 // scrapeOf returns the scrape that brought a stored point. There is none if it failed, or if no witness has shown it.
@@ -344,7 +346,7 @@ func (t *Scrapes) settlesAt(s scrape) int64 {
 		return reportedAt
 	}
 	// While no half speaks, as when the interval has just been made longer, no other series can take this one's place.
-	overdueAt := max(reportedAt+2*s.interval+deliveryTime, min(t.nextSpoken(reportedAt), reportedAt+History))
+	overdueAt := max(s.overdueAt(), min(t.nextSpoken(reportedAt), reportedAt+History))
 	times := t.scrapes.halves[s.half].stored.T
 	for s.at++; int(s.at) < len(times) && times[s.at] <= overdueAt; s.at++ {
 		if s.t = times[s.at]; t.hasSettled(s, reportedAt) {
@@ -424,6 +426,9 @@ func (p *Pair) isUnsettled(at place) bool {
 // It lasts no longer for that, since a later step would not select the series.
 func (p *Pair) pendingBeginning(at place) pendingEnd {
 	s, _ := p.carrierOf(at)
+	if slices.Contains(p.adopted, at) {
+		return pendingEnd{at: s.overdueAt(), isOwed: true, owed: at, owedUntil: at.t + History}
+	}
 	scrapes := &p.target.scrapes.halves[s.half].stored
 	for s.at++; int(s.at) < scrapes.Len() && scrapes.T[s.at] <= at.t+sureHistory; s.at++ {
 		if s.t, s.interval = scrapes.T[s.at], int64(scrapes.V[s.at]); !p.isUnsettledAt(at, s) {

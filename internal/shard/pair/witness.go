@@ -26,11 +26,13 @@ type Witness struct {
 	isUp   bool
 	// changes has those of Seen that begin or end it.
 	changes []Sighting
+	// reload is nil unless NoteReloads has overruled some of its scrapes.
+	reload *reload
 }
 
 // AsWitness returns the series, which has some labels, as a witness of the time from minT to maxT.
 func (p *Pair) AsWitness(l model.Labels, minT, maxT int64) Witness {
-	return Witness{p.Sightings(minT, maxT), l, p.report == UpReport, p.changesBetween(minT, maxT)}
+	return Witness{p.Sightings(minT, maxT), l, p.report == UpReport, p.changesBetween(minT, maxT), nil}
 }
 
 // Between returns what the witness has seen between two times, both included.
