@@ -199,14 +199,14 @@ func (d *otlpDecoder) histogramPoint(message []byte) error {
 // hashOfHistogram keeps a bucket of one delta from passing for a retry of another's that has the same count.
 // It is stored with each, and takes three bytes.
 func (d *otlpDecoder) hashOfHistogram(total totals) uint64 {
-	const odd, bits = 0x9e3779b97f4a7c15, 21
+	const odd, bits = 0x9e3779b97f4a7c15, 20
 	hash := total.count
 	for _, numbers := range [...][]uint64{{math.Float64bits(total.sum)}, d.counts, d.bounds, {0}} {
 		for _, n := range numbers {
 			hash = (hash^hash>>32)*odd + n
 		}
 	}
-	return (hash ^ hash>>32) * odd >> (64 - bits)
+	return tally.LeastHash + (hash^hash>>32)*odd>>(64-bits)
 }
 
 // appendFixed appends a repeated 64-bit field, packed or not.

@@ -51,9 +51,12 @@ type Origin struct {
 	// Start and Time are in Unix nanoseconds. Start is 0 if the sender gave none.
 	Start, Time uint64
 	// Copy counts the deltas before it in its request that have the same series, times and value.
-	// For a part of a classic histogram, it counts from a hash of the whole.
+	// For a part of a classic histogram, it counts from a hash of the whole, which is at least LeastHash.
 	Copy uint64
 }
+
+// LeastHash is more than a tally has room for deltas. So a Copy shows whether it counts from a hash.
+const LeastHash = 1 << 20
 
 func (o Origin) append(dst []byte) []byte {
 	// The interval is shorter than the start time, and nearly the same from one point to the next.
@@ -250,10 +253,45 @@ func Sum(ctx context.Context, tally []byte) (v float64, h []byte, _ error) {
 		h, err := sumHistograms(ctx, tally)
 		return 0, h, err
 	}
+	return sumNumbers(tally), nil, nil
+}
+
+// sumNumbers counts a part of a classic histogram once if it was stored both without a hash, by cluster version 11, and with
+// one. Join cannot tell that, since it would then depend on the order.
+func sumNumbers(tally []byte) (sum float64) {
+	var hasPlain, hasHashed bool
 	for d := range counted(tally) {
-		v += d.number()
+		_, _, isHashed := d.withoutCopy()
+		sum, hasPlain, hasHashed = sum+d.number(), hasPlain || (!isHashed && d.changesSum()), hasHashed || isHashed
 	}
-	return v, nil, nil
+	if !hasPlain || !hasHashed {
+		return sum
+	}
+	// surplus has by how many the hashed deltas of some value and times outnumber the plain ones.
+	sum = 0
+	surplus := map[identity]int{}
+	for d := range counted(tally) {
+		value, times, isHashed := d.withoutCopy()
+		own, step := identity{d.bits & kindMask, string(value) + string(times)}, -1
+		if isHashed {
+			step = 1
+		}
+		if surplus[own] += step; surplus[own]*step > 0 {
+			sum += d.number()
+		}
+	}
+	return sum
+}
+
+// withoutCopy returns a number's body before and after its Origin.Copy, and whether that counts from a hash.
+func (d delta) withoutCopy() (value, times []byte, isHashed bool) {
+	size := 8
+	if d.bits&kindMask == wholeNumber {
+		_, size = binary.Uvarint(d.body)
+	}
+	size = max(0, min(size, len(d.body)))
+	copies, n := binary.Uvarint(d.body[size:])
+	return d.body[:size], d.body[size+max(0, n):], copies >= LeastHash
 }
 
 func sumHistograms(ctx context.Context, tally []byte) ([]byte, error) {

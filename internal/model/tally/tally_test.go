@@ -99,3 +99,29 @@ func FuzzTally(f *testing.F) {
 		}
 	})
 }
+
+// G342: cluster version 11 stores the parts of a classic histogram without a hash.
+func TestAPartOfAHistogramCountsOnceWithAndWithoutItsHash(t *testing.T) {
+	for _, v := range []float64{3, 0.5} {
+		for _, c := range []struct {
+			copies []uint64
+			want   float64
+		}{
+			{[]uint64{0, LeastHash + 7}, 1},
+			{[]uint64{0, 1, LeastHash + 7}, 2},
+			{[]uint64{0, LeastHash + 7, LeastHash + 900}, 2},
+			{[]uint64{0, 1, LeastHash + 7, LeastHash + 8}, 2},
+		} {
+			parts := [][]byte{number(v, 6), number(0, 5)}
+			for _, n := range c.copies {
+				parts = append(parts, AppendNumber(nil, v, Origin{Start: 5, Time: 1e9, Copy: n}))
+			}
+			for range 10 {
+				rand.Shuffle(len(parts), func(a, b int) { parts[a], parts[b] = parts[b], parts[a] })
+				sum, _, err := Sum(t.Context(), Join(parts))
+				require.NoError(t, err)
+				require.Equal(t, (c.want+1)*v, sum, c.copies)
+			}
+		}
+	}
+}

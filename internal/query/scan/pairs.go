@@ -122,7 +122,7 @@ func (s *Server) ChooseHalves(
 	if err != nil {
 		return nil, Unwitnessed{}, err
 	}
-	err = x.eachFetched(ctx, halves, tell != nil, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
+	err = x.eachFetched(ctx, x.lease, halves, tell != nil, func(ctx context.Context, l model.Labels, s raw.Series) (err error) {
 		before := len(batch)
 		if s.Pair != nil && tell != nil {
 			if _, err := tell(ctx, l, s.Pair); err != nil {

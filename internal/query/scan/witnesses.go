@@ -86,7 +86,7 @@ func (f *witnessFetch) fetch(ctx context.Context, lease *budget.Lease, slice Sli
 	if x.unwitnessed.Partitions = append(x.unwitnessed.Partitions, missing...); err != nil {
 		return err
 	}
-	return f.decode(ctx, results)
+	return f.decode(ctx, lease, results)
 }
 
 // fetchSiblings reports false if they are too many.
@@ -142,7 +142,7 @@ func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]
 	}
 	for {
 		isNeeded := false
-		err := x.eachFetched(ctx, halves, true, func(ctx context.Context, l model.Labels, s raw.Series) error {
+		err := x.eachFetched(ctx, x.lease, halves, true, func(ctx context.Context, l model.Labels, s raw.Series) error {
 			if s.Pair == nil {
 				return nil
 			}
@@ -193,21 +193,21 @@ func anyOf(name string, values map[string]bool) *labels.Matcher {
 
 // eachFetched visits, on a core, the series in the results of a task of the kind Halves. See raw.Share.EachPair.
 func (x *execution) eachFetched(
-	ctx context.Context, halves [][]byte, asPairs bool, visit func(context.Context, model.Labels, raw.Series) error,
+	ctx context.Context, lease *budget.Lease, halves [][]byte, asPairs bool, visit func(context.Context, model.Labels, raw.Series) error,
 ) error {
 	return x.turn(ctx, func(ctx context.Context) error {
 		shares, err := raw.Divide(ctx, halves, 1)
 		if err != nil {
 			return err
 		}
-		if err := x.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
+		if err := lease.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
 			return err
 		}
 		each := shares[0].Each
 		if asPairs {
 			each = shares[0].EachPair
 		}
-		return each(ctx, x.Grow, func(l model.Labels, s raw.Series) error {
+		return each(ctx, lease.Grow, func(l model.Labels, s raw.Series) error {
 			if s.Pair != nil {
 				s.Pair.PassOver(x.LateHalves, x.LateAfter)
 			}
@@ -218,13 +218,13 @@ func (x *execution) eachFetched(
 
 // decode takes the families that are sought from the results of a witnessTask. Of siblings it keeps one of each pattern, and unless they
 // are a sample only those that change.
-func (f *witnessFetch) decode(ctx context.Context, halves [][]byte) error {
+func (f *witnessFetch) decode(ctx context.Context, lease *budget.Lease, halves [][]byte) error {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
 	if len(halves) == 0 {
 		return nil
 	}
 	var scratch []byte
-	return f.x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
+	return f.x.eachFetched(ctx, lease, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
 		of := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
 		if s.Pair == nil || !f.families[of] {
 			return nil
