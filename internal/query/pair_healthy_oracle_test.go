@@ -87,9 +87,9 @@ func (p pairedNode) requireThePreferredServersAnswers(r *rand.Rand, interval flo
 			}
 		}
 	}
-	for _, function := range []string{"increase", "delta", "irate", "changes", "count_over_time", "last_over_time", "mad_over_time"} {
+	for _, call := range everyRangeFunction("n[%vs]") {
 		for _, width := range []float64{4, 12} {
-			expr, step := fmt.Sprintf("%s(n[%vs])", function, width*interval), time.Duration(interval*230)*time.Millisecond
+			expr, step := fmt.Sprintf(call, width*interval), time.Duration(interval*230)*time.Millisecond
 			q := question{expr, time.UnixMilli(afterEpoch(30 * interval)), time.UnixMilli(afterEpoch(80 * interval)), step}
 			var alone []valuesByTarget
 			for _, own := range stored[:servers] {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,22 +94,54 @@ func (p pairedNode) only(expr string, seconds float64) float64 {
 
 // One server has an even counter's rate at every moment. Wrong clocks put it off by no more than their difference.
 func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
+	for seed := range uint64(*pairSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireOneServersRate(t, rand.New(rand.NewPCG(13, 14+seed)))
+		})
+	}
+}
+
+// seemsStopped reports whether the latest scrape that a step can see is, by its timestamp, an interval old.
+// The step must then answer as for one server that has died, since it sees no later point.
+func (p pairedNode) seemsStopped(h rollingRestart, at int64, interval float64) bool {
+	latest, stamp := 0.0, int64(0)
+	for half, times := range h.scrapes {
+		for _, scraped := range times {
+			if t := afterEpoch(scraped + map[string]float64{p.other: h.skew}[half]); t <= at && scraped > latest {
+				latest, stamp = scraped, t
+			}
+		}
+	}
+	return float64(at-stamp) >= 1000*interval
+}
+
+func requireOneServersRate(t *testing.T, r *rand.Rand) {
 	const hosts, stepsPerInterval = 12, 10
-	r := rand.New(rand.NewPCG(13, 14))
 	for _, interval := range []float64{1, 15, 300} {
 		for _, mostSkew := range []float64{0, 0.5} {
-			p := newPairedNode(t)
+			p, histories := newPairedNode(t), map[string]rollingRestart{}
 			for host := range hosts {
-				p.sendCounter(p.newRollingRestart(r, interval, (r.Float64()*2-1)*mostSkew*interval), "n", fmt.Sprint(host), risingCounter)
+				histories[fmt.Sprint(host)] = p.newRollingRestart(r, interval, (r.Float64()*2-1)*mostSkew*interval)
+				p.sendCounter(histories[fmt.Sprint(host)], "n", fmt.Sprint(host), risingCounter)
 			}
 			for _, intervals := range []float64{2, 2.5, 3, 3.5, 4} {
+				mostOff := 1e-6 + 1.021*mostSkew/(math.Floor(intervals)-1)
 				for _, expr := range waysToIncrease("n", intervals*interval) {
 					all := p.ruleValues(expr, 10*interval, 55*interval, interval/stepsPerInterval)
 					require.Len(t, all, hosts, expr)
 					for _, s := range all {
-						require.Equal(t, 45*stepsPerInterval+1, len(s.Floats), "the steps of %s", expr)
-						for _, point := range s.Floats {
-							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+1.021*mostSkew/(math.Floor(intervals)-1), expr)
+						h, points := histories[strings.TrimPrefix(s.Metric.Get("host"), "native ")], s.Floats
+						for step := range 45*stepsPerInterval + 1 {
+							at, share := afterEpoch(interval*(10+float64(step)/stepsPerInterval)), 0.0
+							if len(points) > 0 && points[0].T == at {
+								share, points = points[0].F/intervals/interval, points[1:]
+							}
+							isShort := share == 0 || share < 1-mostOff
+							if !(share <= 1+mostOff) || (isShort && (mostSkew == 0 || !p.seemsStopped(h, at, interval))) {
+								t.Fatalf("%s is %v of the true one at step %d, with a skew of %v and the scrapes %.3f", expr, share, step, h.skew,
+									[][]float64{h.scrapes[p.preferred][12:30], h.scrapes[p.other][12:30]})
+							}
 						}
 					}
 				}
@@ -539,4 +572,12 @@ func TestAPairShowsABurstAsHighAsOneServerDoes(t *testing.T) {
 	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, burst, scrapeTimes(15, 11, 900)...)
 	require.NotEmpty(t, p.graph(`increase(n[30s]) > 150`, 252, 402, 15), "the highest increase")
+}
+
+// G430: the clocks put 17 s between the last scrape of one half and the first of the other.
+func TestAShortRateReachesBackToTheHalfThatHasJustGone(t *testing.T) {
+	p := newPairedNode(t)
+	p.send("n", "a", p.other, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "a", p.preferred, risingCounter, scrapeTimes(15, 317, 600)...)
+	require.InDelta(t, 1, p.only("rate(n[30s])", 331), 1e-6)
 }

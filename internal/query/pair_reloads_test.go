@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -96,4 +98,29 @@ func TestALongGraphOfASlowSeriesIsItsSteps(t *testing.T) {
 		maps.Copy(steps, p.graph("slow", at, at, 1))
 	}
 	require.Equal(t, steps, p.graph("slow", 605, hours, 300))
+}
+
+func TestAPairCountsATargetOnceThoughItsServersAreReloadedMinutesApart(t *testing.T) {
+	if knownbug.Open(t, "E139", "the seconds for which it is doubled") {
+		return
+	}
+	p, r := newPairedNode(t), rand.New(rand.NewPCG(139, 0))
+	p.sendReload(r, p.preferred, "i", "old", 700)
+	p.sendReload(r, p.other, "i", "old", 1100)
+	require.LessOrEqual(t, len(p.graph("count(memory) > 1", 600, 1300, 1)), 30, "the seconds for which it is doubled")
+}
+
+// The preferred half has lost one sample of y, and the other half has every scrape whole.
+func TestTwoSeriesOfOneScrapeComeFromOneHalfThoughThatHasLostASample(t *testing.T) {
+	if knownbug.Open(t, "E520", "they are of different scrapes") {
+		return
+	}
+	p := newPairedNode(t)
+	for half, offset := range map[string]float64{p.preferred: 0, p.other: 7} {
+		times := scrapeTimes(15, offset, 900)
+		p.sendScrapes("up", "i", half, 1, times)
+		p.sendScrapes("x", "i", half, 1, times)
+		p.sendScrapes("y", "i", half, 1, slices.DeleteFunc(times, func(at float64) bool { return at == 600 }))
+	}
+	require.Empty(t, p.graph("timestamp(x) != timestamp(y)", 500, 800, 5), "they are of different scrapes")
 }

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,8 +19,18 @@ import (
 )
 
 // Each half is away for some hours, and also writes its points as a series of its own, which is read downsampled.
+var pairSeeds = flag.Uint64("pair.seeds", 1, "how many histories of a sealed pair to try")
+
 func TestASealedPairAnswersAsItsWholeHalfDoes(t *testing.T) {
-	rng := rand.New(rand.NewPCG(5, 6))
+	for seed := range *pairSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requireAWholeHalfsAnswers(t, rand.New(rand.NewPCG(5, 6+seed)))
+		})
+	}
+}
+
+func requireAWholeHalfsAnswers(t *testing.T, rng *rand.Rand) {
 	store, sh, write := openShard(t, new(1000*time.Hour))
 	outages := [][2]int64{{firstHour + 10*hour, firstHour + 13*hour}, {firstHour + 40*hour, firstHour + 45*hour}}
 	for n, outage := range outages {
@@ -64,6 +76,15 @@ func TestASealedPairAnswersAsItsWholeHalfDoes(t *testing.T) {
 			for n, outage := range outages {
 				if end := grid.At(step); end <= outage[0] || end-w.Range >= outage[1] {
 					allowed = append(allowed, math.Float64bits(alone[n][step]))
+				}
+			}
+			// A rate across a failover takes an edge from the other half, if the two counters happen to agree there.
+			if end := grid.At(step); function == "rate" && slices.ContainsFunc(outages, func(o [2]int64) bool {
+				return (end-w.Range <= o[0] && o[0] <= end) || (end-w.Range <= o[1] && o[1] <= end)
+			}) {
+				const mostOfTwoScrapes = 2 * 9.0 / 7200
+				if slices.ContainsFunc(allowed, func(bits uint64) bool { return math.Abs(math.Float64frombits(bits)-got) <= mostOfTwoScrapes }) {
+					continue
 				}
 			}
 			require.Contains(t, allowed, math.Float64bits(got), "%s at step %d", function, step)

@@ -119,6 +119,24 @@ func (p *Pair) leadIn(interval int64) {
 	}
 }
 
+// leadInAfterTakeover is leadIn for a window that has only a half which has just come. Wrong clocks can put over an interval
+// between the other half's last scrape and this one's first, and a short range would have no rate.
+func (p *Pair) leadInAfterTakeover() {
+	w := &p.windows
+	first, _ := w.edges()
+	if len(p.halves) == 1 || first.time()-w.minT < w.shortest {
+		return
+	}
+	interval := p.interval()
+	hasJustGone := func(o half) bool {
+		_, ok := o.lastBetween(max(first.time()-interval*3/2, o.knownFrom), w.minT-1)
+		return ok && o.rank != first.rank && !o.hasEndedBy(w.maxT)
+	}
+	if first.time()-w.minT >= interval && p.hasJustCome(first, interval) && slices.ContainsFunc(p.halves, hasJustGone) {
+		p.leadIn(interval)
+	}
+}
+
 // interval is the shortest gap that any half has near the window's edges, or had just before it went.
 func (p *Pair) interval() int64 {
 	shortest := int64(unknown)
