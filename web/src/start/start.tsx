@@ -3,7 +3,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { Link, go, here, page, param } from "../address";
-import { NewReceiver, TestButton, useReceivers } from "../alerting/new-receiver";
+import { NewReceiver, TestButton, hasSent, isFailing, useReceivers } from "../alerting/new-receiver";
 import { call, condition, request, type Failure } from "../api";
 import { count, plural } from "../format";
 import { Refused } from "../forms";
@@ -52,9 +52,11 @@ const Step = ({ title, done, children }: { title: string; done?: string | false;
   </Panel>
 );
 
-async function makeToken(tenant: string): Promise<string> {
-  const body = JSON.stringify({ name: "agents", scopes: ["write"] });
-  return (await (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json()).token;
+type Made = { token: string; expires_at?: number };
+
+async function makeToken(tenant: string): Promise<Made> {
+  const body = JSON.stringify({ name: "agents", scopes: ["write"], at_most_as_maker: true });
+  return (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json();
 }
 
 function MissingScopes() {
@@ -71,7 +73,8 @@ function MissingScopes() {
 
 function SendData({ pack }: { pack: Pack }) {
   const agent = param("agent") in pack.agents ? param("agent") : "prometheus";
-  const [secret, setSecret] = useState("");
+  const [made, setMade] = useState<Made>();
+  const secret = made?.token;
   const { run, busy, failure } = useAction();
   const { value: hosts } = useHosts({ limit: "1" });
   return (
@@ -85,11 +88,12 @@ function SendData({ pack }: { pack: Pack }) {
           ))}
         </div>
         {pack.needs_token && !secret && (
-          <button class="primary token" disabled={busy} onClick={() => run(makeToken, setSecret)}>
+          <button class="primary token" disabled={busy} onClick={() => run(makeToken, setMade)}>
             Make a token for the agents
           </button>
         )}
         {secret && <span class="muted">The script has the new token, which is shown only until you leave.</span>}
+        {made?.expires_at && <span>It expires with your token, on {new Date(made.expires_at).toLocaleString()}.</span>}
       </div>
       <Refused failure={failure} />
       <pre class="script">{pack.agents[agent].replaceAll(tokenMark, secret || tokenMark)}</pre>
@@ -155,8 +159,12 @@ function InstallPack({ pack }: { pack: Pack }) {
 function GetPaged() {
   const [edits, setEdits] = useState(0);
   const live = useReceivers(edits);
+  const [tests, setTests] = useState(new Map<string, boolean>());
+  const all = live.value ?? [];
+  const failing = all.filter((r) => !(tests.get(r.name) ?? !isFailing(r))).map((r) => r.name);
+  const works = failing.length === 0 && all.some((r) => tests.get(r.name) || hasSent(r));
   return (
-    <Step title="3. Get paged" done={!!live.value?.length && plural(live.value.length, "receiver")}>
+    <Step title="3. Get paged" done={works && plural(all.length, "receiver")}>
       <Await live={live}>
         {(receivers) =>
           receivers.length === 0 ? (
@@ -165,12 +173,16 @@ function GetPaged() {
             <>
               {receivers.map(({ name }) => (
                 <div class="row" key={name}>
-                  <b>{name}</b> <TestButton name={name} />
+                  <b>{name}</b>{" "}
+                  <TestButton name={name} tested={(arrived) => setTests((old) => new Map(old).set(name, arrived))} />
                 </div>
               ))}
+              {failing.length > 0 && <Notice tone="bad" title={`Pages do not reach ${failing.join(", ")}.`} />}
               <p>
-                Now stop a host, or its agent. HostDown pages after two to three minutes, once its silence can no longer
-                be late data. <Link to={page("/receivers")}>Edit routes and receivers</Link>
+                {works
+                  ? "Now stop a host, or its agent. HostDown pages after two to three minutes, once its silence can no longer be late data."
+                  : "Send a test, to see that pages arrive."}{" "}
+                <Link to={page("/receivers")}>Edit routes and receivers</Link>
               </p>
             </>
           )
