@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: current.
 
 A pair that missed no scrape gave rates that neither server had, up to 1.39 times the higher one's, and answers that changed with the nodes that were asked. The oracles compared only functions that take each point by itself.
 
-**The rule:** if the preferred server has missed no scrape that the other made, the answer is its own. The design stays [as it was](a-targets-half.md), with fewer exceptions. `pair_healthy_oracle_test.go` in `internal/query` compares seven functions with Prometheus, on one node and on twelve through a resharding.
+**The rule:** if the preferred server has missed no scrape that the other made, the answer is its own. The design stays [as it was](a-targets-half.md), with fewer exceptions. `pair_healthy_oracle_test.go` in `internal/query` compares every range function with Prometheus, on one node and on twelve through a resharding.
 
 ## What changed, and what failed on the way
 
@@ -27,4 +27,4 @@ None of this was timed.
 
 ## What is left
 
-After a target's outage, the answer may be the other server's, if that reached the target first. A long graph of a slow series still does not follow its target.
+After a target's outage, the answer may be the other server's, if that reached the target first.

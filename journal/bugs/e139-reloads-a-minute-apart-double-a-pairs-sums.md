@@ -6,11 +6,11 @@ Harm: Wrong answers
 
 Cause: HA pairs
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-If a pair's servers are reloaded a minute apart with a changed label, sums double for that long. No test shows it yet.
+If a pair's servers are reloaded over two minutes apart with a changed label, sums double from then until the second reload. With scrapes a minute apart that begins after 90 s.
 
 ## How it showed
 
@@ -29,6 +29,10 @@ Even with both reloaded at once, `count(up)` is doubled from one server's scrape
 
 By design, a series that only the less preferred half has is shown once its change has settled (`pair.(*Scrapes).hasSettled`). A stale marker of the speaker is undone by the other half's later samples. The journal's reason is that halves may be configured to keep different series. `Changes` leaves out reports such as `up` altogether. Fairly sure.
 
-## The same mistake elsewhere
+## What has been fixed
 
-It may have no full fix. But a series that the speaker has ended, in the scrape in which a sibling began, could stay ended while that sibling lives. Otherwise warn with `overlap:`, and correct the documented bound.
+An `up` that replaces another is [the same target](../a-reloaded-target.md). While the preferred server scrapes it under one set of labels, the other's samples under the other set are read as stale markers. `TestAPairCountsATargetOnceWhileItsServersAreReloadedInTurn` in `internal/query` shows it, on one node and on twelve.
+
+## What is left
+
+That holds for 165 s less an interval and a quarter, since a later step cannot see the reload. It would have to look for other `up`s for every series that only one half has. `TestAPairCountsATargetOnceThoughItsServersAreReloadedMinutesApart` is marked as expected to fail.

@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: False pages
-
-Cause: HA pairs
-
-**This bug is open.**
-
-## Known issue
-
-While a tenant is held, one replica's later delay pages for a pair's old, whole samples. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -33,6 +23,10 @@ Fairly sure, from reading. Once a half is late, `internal/query/scan/late_halves
 
 The replay starts from pending alerts that were found with that half. So it makes a failover at the watermark, and the burst counts one scrape longer. Q49 allows that only at a real failover.
 
-## The same mistake elsewhere
+## The fix
 
-By reading, a replay's base makes another such seam, and a burst can also count shorter. Pass over a late half only from its own earliest lag, and not from the tenant's watermark.
+The nodes say when a late half first fell behind with any selected series, and the pass leaves out only what it has sent since. So a replay changes halves only where one was really late. A node of the last release does not say, and its reply counts from the watermark as before.
+
+## The test
+
+`TestALateHalfIsPassedOverOnlyFromWhenItFellBehind` in `internal/query`.

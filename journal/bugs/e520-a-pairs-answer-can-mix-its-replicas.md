@@ -6,11 +6,11 @@ Harm: Wrong answers
 
 Cause: HA pairs
 
-**This bug is open.**
+**This bug is open in part.**
 
 ## Known issue
 
-HA pairs, beyond Q49, T730, W2100 and W2150. Series of one scrape come from different replicas if one loses some samples. A count is one short as the second replica stops. An old and a new label both show. A long graph differs from an instant query. None is marked. No test shows it yet.
+If an HA pair's preferred replica loses some samples of a scrape, those series come from the other replica and the rest do not. A count can be one short as the second replica stops, and an old and a new label can both show if the replicas see different values. None of that is marked.
 
 ## How it showed
 
@@ -19,3 +19,11 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** An ordinary fault
 - **Promise:** S7, Q5
 - **Source:** `docs/guarantees.md`, "Limits of a pair"; A12, U511, W500
+
+## What has been fixed
+
+A graph with over 48 samples of a slow series did not follow its target, and so showed a sample sooner than an instant query. That bound is gone, and `TestALongGraphOfASlowSeriesIsItsSteps` in `internal/query` shows it. Such a graph now reads its target's `up` around every sample that is over five minutes after the last, which was not timed.
+
+## What is left
+
+A series that is whole in the preferred half does not read the other, and so cannot know that a neighbour has had to. `TestTwoSeriesOfOneScrapeComeFromOneHalfThoughThatHasLostASample` is marked as expected to fail. The other two cases have the same evidence as a longer interval, and as halves that keep different series.

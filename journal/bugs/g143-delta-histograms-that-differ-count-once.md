@@ -23,7 +23,7 @@ Fix: put a hash of the whole data point into the origin of each of its series. M
 
 ## The fix
 
-Each number of a classic delta histogram now counts its copies from a hash of the whole point, from cluster version 12. That takes two more bytes for each number that is not 0. A request whose first try was stored before the upgrade is finalized, and whose retry comes after, counts twice: the catalog does not date a finalization, so no node could tell by a point's time which way it was first stored.
+Each number of a classic delta histogram now counts its copies from a hash of the whole point, from cluster version 12. That takes two more bytes for each number that is not 0. It [first doubled](g342-a-retry-across-finalizing-doubled-a-delta-histogram.md) what was stored at both versions.
 
 ## The test
 

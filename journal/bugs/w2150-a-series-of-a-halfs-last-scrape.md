@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: HA pairs
-
-**This bug is open.** The page of [W500](w500-a-slow-series-of-the-second-half.md#what-is-left) had it as a limit, which its second reader did not accept.
-
-## Known issue
-
-If a series begins in an HA replica's last scrape before an outage, and its target is being read from the other replica, which never has the series, then an instant selector leaves it out, and the answer is not marked. A selector that names the replica label shows it.
-
 ## The cause
 
 A series that begins in the half that does not [speak for its target](../one-half-speaks-for-a-target.md) is shown from its own half's next scrape, which never comes.
@@ -32,6 +22,12 @@ Half a speaks, and scrapes at 0 s, 15 s and so on. It always has `role="x"`. Hal
 - The two leave the same evidence only if a part of b's last scrape is lost. If all of it arrives, the flap has a stale marker for x, and the added series has none. The series is hidden then too, though showing it would give b's own answer.
 - Where the evidence is the same, a rule must still choose. But a query could say that it has left a series out, and does not.
 
-## The test
+## The fix
 
-`TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut`, in `internal/query`, is marked as expected to fail. Its last scrape arrives whole, and with one more scrape the series is shown.
+Such a series is shown once its half's next scrape is overdue, which is after two intervals and 15 s. It stays hidden if that scrape has also ended a sibling, since that is a label that flaps. If the sibling's stale marker was lost with the half, it is shown as on that server, and counts twice for up to five minutes.
+
+Marking the answer would have left rules without the series.
+
+## The tests
+
+`TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut` and `TestALabelThatFlapsInAHalfsLastScrapeIsNotShown` in `internal/query`.
