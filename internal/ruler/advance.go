@@ -31,11 +31,16 @@ func (s *step) facts(state *rulestate.Group) *plan.Lane {
 	}
 	if r := &l.Revision; s.source.Superseded() {
 		r.Superseded, r.EndedAt = true, s.source.EndedAt
+		// A node whose catalog was behind has written those windows ahead, where it would otherwise have evaluated them.
+		ahead := s.owner.Rules().Ahead(s.lane)
+		if ahead != nil && ahead.Revision == r.Number && ahead.Through >= r.EndedAt && g.ChangesAChain(s.tenantGroups.graph(), &next.Succession) {
+			r.EndedAt = ahead.Through + 1
+		}
 		r.OnlyAddsAlerts, r.WaitsLess, r.PinsEarlier = next.OnlyAddsAlerts, next.WaitsLess, next.PinsEarlier
 		if unrecorded := rules.MetricsIn(state.Members, next.Unrecorded); len(unrecorded) > 0 {
 			r.HandedOverBy = s.tenantGroups.graph().HandedOverBy(s.id, unrecorded, r.EndedAt, s.tenantGroups.changedAt)
 		}
-		l.RecordedAhead = s.owner.Rules().Ahead(s.lane) != nil
+		l.RecordedAhead = ahead != nil
 	}
 	return l
 }

@@ -47,12 +47,12 @@ func (s *step) confirmedAt(due int64) int64 {
 func (s *step) awaitConfirmation(ctx context.Context, state *rulestate.Group, cause *rules.Unconfirmed) {
 	s.stalled, s.streak = false, streak{}
 	before, interval := s.work.confirm.inputsWrittenAt(state), s.work.group.Interval.Milliseconds()
-	latest := state.Next + (s.outlook.Tenant-1-s.wait()-state.Next)/interval*interval
+	latest := s.latestDue(state)
 	w := &s.work.confirm
 	*w = confirmWait{window: state.Next, inputsWritten: s.inputsWritten(ctx, state, latest), wait: waitf(WaitConfirmation, "%v", cause), cause: cause}
 	w.wait.Remedy = "The rule goes on once the points have come, or have been missing for " +
 		s.tenant.Settings.Confirm().Round(time.Second).String() + ". The tenant's confirm_seconds sets that."
-	if s.work.early.due(&s.outlook, s.cfg.Clock.Mono()) || w.inputsWritten != before {
+	if s.work.early.due(&s.outlook, s.cfg.Clock.Mono()) || w.inputsWritten != before || s.fedThrough(state) != s.work.early.fedThrough {
 		s.evaluateEarly(ctx, state)
 	}
 	pause := min(max(2*(s.outlook.Limit-state.Next-s.wait()), firstConfirmRetry), longestRest.Milliseconds())
@@ -82,11 +82,7 @@ func (s *step) isStillUnconfirmed(ctx context.Context, state *rulestate.Group) b
 // inputsWritten returns the last of a lane's windows, up to a latest, for which all rules that it reads have written.
 // They have for its next window, which has been tried.
 func (s *step) inputsWritten(ctx context.Context, state *rulestate.Group, latest int64) int64 {
-	if sources := s.notKnownReady(state, latest); len(sources) > 0 {
-		for id, p := range s.gather(ctx, sources, false) {
-			s.tenantGroups.entries[id].noteProgress(p)
-		}
-	}
+	s.askAfterInputs(ctx, state)
 	for latest > state.Next && !s.hasInputs(state, latest) {
 		latest -= s.work.group.Interval.Milliseconds()
 	}

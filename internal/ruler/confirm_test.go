@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -151,9 +150,6 @@ func TestAnAlertThatWaitsForConfirmationDelaysNoOther(t *testing.T) {
 }
 
 func TestAGapDelaysNoOtherAlertOnAChainOfRecords(t *testing.T) {
-	if knownbug.Open(t, "G201", `Expect "" to match`) {
-		return
-	}
 	pagesBesideAGap(t, "of a chain", `{record: sums, expr: 'sum_over_time(load[10s])'}, {record: chain, expr: 'max by (host) (sums)'}, {alert: Slow, expr: 'chain < 20'}`)
 }
 

@@ -37,6 +37,8 @@ type earlyWork struct {
 	restedAt time.Duration
 	// putOffAt is the monotonic time since which its passes have been put off, or zero. See early_places.go.
 	putOffAt time.Duration
+	// fedThrough is that of its last pass.
+	fedThrough int64
 }
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
@@ -79,7 +81,8 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 // evaluateAround runs an early pass, if one is due, for a lane that is stalled. That may last
 // for days, and the alerts whose own series are whole should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
-	if now := s.cfg.Clock.Mono(); s.work.early.due(&s.outlook, now) && now >= s.work.early.restedAt && s.mayPassEarly() {
+	now := s.cfg.Clock.Mono()
+	if now >= s.work.early.restedAt && (s.hasBeenFed(ctx, state) || s.work.early.due(&s.outlook, now)) && s.mayPassEarly() {
 		s.evaluateEarly(ctx, state)
 	}
 }
@@ -98,6 +101,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	}
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting, pass.Successor = s.source.EndedAt, s.work.succession.Lasting, s.work.succession.Only
+	}
+	if pass.Waits = s.stalled || pass.InputsWritten != 0; pass.Waits {
+		work.fedThrough, pass.Suppliers = s.fedThrough(state), s.suppliers(state)
+		s.view = nil // It must have all that those have written.
 	}
 	hasWork, isPutOff := !s.readAhead(ctx, &pass), false
 	if hasWork {

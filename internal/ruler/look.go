@@ -48,7 +48,8 @@ func (s *step) lookAgain(ctx context.Context, state *rulestate.Group) {
 		return
 	}
 	if work.plan == nil || work.revision != state.Revision || work.members != state.Members.Sum() {
-		work.plan, work.revision, work.members = rules.PlanLook(&s.outlook, s.confirmation(), state, s.tenant.Settings.Patience()), state.Revision, state.Members.Sum()
+		work.plan = rules.PlanLook(&s.outlook, s.confirmation(), state, s.tenant.Settings.Patience(), s.wasAwaited)
+		work.revision, work.members = state.Revision, state.Members.Sum()
 	}
 	if work.plan == nil {
 		return

@@ -152,3 +152,28 @@ func TestAnAlertOnRecordsPagesWithoutTheirInputsAndEvaluatesNoRecorderAgain(t *t
 		assert.Contains(t, w.runTo(350), "Fallen{} fires")
 	})
 }
+
+// Host a's points from 100 s on come at 250 s, and its recorder is edited twice before that. If it is awaited from 120 s on, its gap does not age.
+func TestAnEditDuringACutMarksNoWholeRecords(t *testing.T) {
+	const group = `{name: r, interval: %ds, rules: [{record: total, expr: 'sum(sum_over_time(load[10s]))'}, {record: whole, expr: other}]}`
+	for _, isAwaited := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-900=10` + "\n" + `load{host="b"} 0-900=1` + "\n" + `other 0-900=1`)
+			w.failUnseen(`load{host="a"}`, 100, 250, 250)
+			w.runTo(20)
+			w.load(fmt.Sprintf(group, 5), 0)
+			w.runTo(120)
+			w.fail("sender", isAwaited)
+			w.load(fmt.Sprintf(group, 4), 0)
+			w.runTo(150)
+			w.load(fmt.Sprintf(group, 3), 0)
+			w.runTo(260)
+			w.fail("sender", false)
+			w.runTo(600)
+			assert.Equal(t, isAwaited, !strings.Contains(w.points("total"), "=10 "), w.points("total"))
+			assert.Equal(t, isAwaited, len(w.shortRecords()) == 0, w.shortRecords())
+			assert.Equal(t, !isAwaited, w.shortRecords().Cover(tenant.ShortRecord{Metric: "total", From: w.epoch + 110_000, To: w.epoch + 140_000}))
+		})
+	}
+}

@@ -198,7 +198,7 @@ func (s *Scheduler) addLeaderStatus(p *progress, lanes []*rulestate.Group) {
 	p.Leader.Early = map[rulestate.RuleKey]rules.EarlyStatus{}
 	for i, lane := range lanes {
 		status := s.leaderStatusOf(lane.ID)
-		p.Lanes[i].Wait = status.Wait
+		p.Lanes[i].Wait, p.Lanes[i].Feeds = status.Wait, status.feeds
 		maps.Copy(p.Leader.Early, status.Early)
 		if lane.Next == p.Next {
 			p.Leader.Wait = status.Wait

@@ -76,6 +76,7 @@ type tenantQueue struct {
 	inRound [tiers]bool
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
+	beliefs beliefs
 	// outages are those that the outlooks have shown. The jobs were last woken to log them at loggedAt, as logged.
 	outages, logged knownOutages
 	loggedAt        time.Duration
@@ -104,6 +105,9 @@ func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 		l.advancedAt = now
 	}
 	l.outlook, l.outages = o, l.outages.with(o.OwnFailures())
+	if l.known != nil {
+		l.beliefs = l.beliefs.with(&o, l.known.Settings.Confirm(), l.known.Settings.Lateness(), now)
+	}
 	for _, jobs := range []*jobHeap{&l.waiting, &l.ready[early]} {
 		for len(*jobs) > 0 && (*jobs)[0].due < o.Tenant {
 			j := (*jobs)[0]

@@ -339,7 +339,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier, hasTurn: j.hasTurn,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(&s.cfg),
 	}
-	st.outages, st.crowded = l.outages, len(s.tenants) >= crowdOfTenants
+	st.outages, st.beliefs, st.crowded = l.outages, l.beliefs, len(s.tenants) >= crowdOfTenants
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
 	}
@@ -390,7 +390,9 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		j.due = due
 		l.makeReady(j, st.yieldsTo)
 	default:
-		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state())})
+		s.leaderStatuses.Store(j.lane, &leaderStatus{
+			Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state()), feeds: st.feeds(),
+		})
 		j.backoff = 0
 		l.enqueue(j, due)
 		if due < l.outlook.Tenant && plan.IsFarBehind(due, j.work.early.limitDue) {

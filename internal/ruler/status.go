@@ -51,8 +51,9 @@ type LaneStatus struct {
 	Revision uint64            `json:"revision"`
 	Last     int64             `json:"last"`
 	Next     int64             `json:"next"`
-	// Wait is known only to the leader.
-	Wait *Wait `json:"wait,omitempty"`
+	// Wait and Feeds are known only to the leader.
+	Wait  *Wait                 `json:"wait,omitempty"`
+	Feeds map[string]rules.Feed `json:"feeds,omitempty"`
 }
 
 // RuleStatus is the state of one rule.

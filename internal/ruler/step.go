@@ -89,6 +89,7 @@ type step struct {
 	rulesVersion      uint64
 	outlook           watermark.Outlook
 	outages           knownOutages
+	beliefs           beliefs
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
@@ -455,6 +456,8 @@ type leaderStatus struct {
 	Early map[rulestate.RuleKey]rules.EarlyStatus `json:"early,omitempty"`
 	// Stalled is as in a step.
 	Stalled bool `json:"unreadable,omitempty"`
+	// feeds travel in a LaneStatus.
+	feeds map[string]rules.Feed
 }
 
 func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
@@ -468,7 +471,7 @@ func (s *step) noteWait(err error) {
 	n := s.leaderStatusOf(s.lane)
 	n.Stalled = s.stalled
 	if s.stalled {
-		n.Early = s.work.early.progress.Statuses()
+		n.Early, n.feeds = s.work.early.progress.Statuses(), s.feeds()
 	}
 	if !errors.As(err, &n.Wait) {
 		n.Wait = waitf(WaitQuery, "%v", err)

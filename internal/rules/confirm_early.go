@@ -52,14 +52,15 @@ func (e *replay) awaits(ctx context.Context, windows watermark.Span, output mode
 		return true, nil
 	}
 	wait, err := e.confirmer.await(ctx, windows, output)
-	if wait == nil && err == nil {
-		wait, err = e.awaitFeeds(ctx, windows.To, output)
-	}
-	if wait == nil {
+	switch {
+	case wait != nil:
+		e.progress.unconfirmed = min(cmp.Or(e.progress.unconfirmed, wait.Due), wait.Due)
+	case err == nil && e.fed != nil && e.fed.keptBack.has(output, windows.To):
+		e.progress.awaitsFeed = true
+	default:
 		return false, err
 	}
 	e.unconfirmed[string(output)] = windows.To
-	e.progress.unconfirmed = min(cmp.Or(e.progress.unconfirmed, wait.Due), wait.Due)
 	e.progress.waitsAtNext = e.progress.waitsAtNext || windows.To == e.State.Next
 	return true, nil
 }
@@ -67,7 +68,7 @@ func (e *replay) awaits(ctx context.Context, windows watermark.Span, output mode
 // confirm returns the breaches by which a replay goes on in a window. An alert that a young gap can reach is not decided from then on.
 func (e *replay) confirm(ctx context.Context, window int64, breaches, alerts map[string]rulestate.Alert) (map[string]rulestate.Alert, error) {
 	c, before := e.confirmer, rulestate.Rule{Alerts: alerts, Early: e.State.Rule(e.rule.Key).Early}
-	if c.mayWait(window) {
+	if c.mayWait(window) || e.fed != nil {
 		for _, alert := range c.subjectsOf(breaches, before, window) {
 			if _, err := e.awaits(ctx, watermark.Span{From: window, To: window}, alert); err != nil {
 				return nil, err

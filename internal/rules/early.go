@@ -65,6 +65,9 @@ type EarlyPass struct {
 	Confirmation Confirmation
 	// InputsWritten, unless it is 0, is a later window than the group's last for which the rules that it reads have written all.
 	InputsWritten int64
+	// Waits says that the lane is behind the watermark for a gap or for another lane. Suppliers are then set: see confirm_feeds.go.
+	Waits     bool
+	Suppliers []Supplier
 
 	// Crowded says that the node has too many tenants to give them all early passes in time.
 	Crowded bool
@@ -106,6 +109,9 @@ type ruleProgress struct {
 	waitsAtNext bool
 	// hasAsked says that the last replay needed the rule's gaps, as the next is then likely to.
 	hasAsked bool
+	// feed is a recording rule's. awaitsFeed says that the last replay has left out what a feed had kept back.
+	feed       Feed
+	awaitsFeed bool
 }
 
 // Unconfirmed returns the earliest Unconfirmed.Due that the last passes have met, or 0.
@@ -186,7 +192,7 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	}
 	replays, outlook := e.plan(ctx, store, progress), new(e.Outlook)
 	for i, r := range replays {
-		if !r.isFed() {
+		if !r.takeOwnFeeds(progress) {
 			r.progress.waiting, r.progress.asleepAt = true, nil
 			continue
 		}
@@ -233,20 +239,17 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 		if e.only != nil && !e.only[r] {
 			continue
 		}
-		outlook, ok := e.outlookFor(r)
-		var feeds []*feed
-		if !ok {
-			if feeds = e.feedsOf(r, replays); feeds != nil {
-				outlook, ok = e.fedOutlookFor(r, true)
-			}
-		}
+		outlook, fed, ok := e.fedOutlookFor(r, progress)
 		if ok {
 			// A replay would judge the windows that the group is going to pass over.
 			precedes, err := e.Beginnings.precedesInput(ctx, store, e.State, r)
 			ok = !precedes && err == nil
 		}
 		// Rules that share a name and labels may hand a series on to each other, which one's stale marker would hide.
-		if !ok || (r.Recording && (twins[r.Name+r.Labels.String()] > 1 || !e.recordsEarly(r, readFirst) || !e.Graph.outlastEdits(recorders[r.Name]))) {
+		mayWrite := func() bool {
+			return twins[r.Name+r.Labels.String()] == 1 && e.recordsEarly(r, readFirst) && (fed != nil || e.Graph.outlastEdits(recorders[r.Name]))
+		}
+		if !ok || (r.Recording && !mayWrite()) {
 			delete(progress.rules, r.Key)
 			continue
 		}
@@ -255,8 +258,8 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 			p = &ruleProgress{}
 			progress.rules[r.Key] = p
 		}
-		if last, due := e.moveOn(r, &outlook, p); due {
-			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last, feeds: feeds}
+		if last, due := e.moveOn(r, &outlook, fed, p); due {
+			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last, fed: fed}
 			run.chooseBase()
 			replays = append(replays, run)
 		}
@@ -265,10 +268,7 @@ func (e *EarlyPass) plan(ctx context.Context, store EarlyStore, progress *EarlyP
 }
 
 // outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
-func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) { return e.fedOutlookFor(r, false) }
-
-// fedOutlookFor is outlookFor for a rule that may have feeds.
-func (e *EarlyPass) fedOutlookFor(r *Rule, isFed bool) (watermark.Outlook, bool) {
+func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if !r.In(e.State.Members) || r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
 		return watermark.Outlook{}, false
 	}
@@ -289,11 +289,25 @@ func (e *EarlyPass) fedOutlookFor(r *Rule, isFed bool) (watermark.Outlook, bool)
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
 	// InputsWritten is of other lanes. A recorder of this one waits with its reader.
 	isOwn := func(s selector) bool { return len(e.ownRecorders(s)) > 0 }
-	if e.InputsWritten != 0 && (isFed || !slices.ContainsFunc(r.reads, isOwn)) {
+	if e.InputsWritten != 0 && !slices.ContainsFunc(r.reads, isOwn) {
 		o.Recorded = e.InputsWritten + e.Wait + 1
 		return o, true
 	}
 	return o, o.Recorded != 0 && !r.analysis.withoutHarmless().isExposed()
+}
+
+// fedOutlookFor is outlookFor, but has a rule go by feeds if it needs to know of all the records that it reads.
+func (e *EarlyPass) fedOutlookFor(r *Rule, progress *EarlyProgress) (_ watermark.Outlook, _ *fedInputs, ok bool) {
+	o, ok := e.outlookFor(r)
+	if o.Recorded == 0 || (!r.Recording && !r.analysis.withoutHarmless().isExposed()) {
+		return o, nil, ok
+	}
+	fed := e.inputsOf(r, progress)
+	if fed == nil || (ok && !r.Recording && fed.through <= e.InputsWritten) {
+		return o, nil, ok
+	}
+	o.Recorded = fed.through + e.Wait + 1
+	return o, fed, true
 }
 
 // recordsEarly reports whether a rule should write ahead of its group. That is of use only if another rule reads
@@ -309,13 +323,16 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 }
 
 // moveOn brings a rule's progress up to the outlook, if a replay could decide more than the one before. It returns the last window of that replay.
-func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last int64, due bool) {
+func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, fed *fedInputs, p *ruleProgress) (last int64, due bool) {
 	if p.faulted >= e.State.Next {
 		return 0, false
 	}
 	last = e.lastBehind(r.analysis.reach(o))
 	if e.ForNotice && !r.Recording {
 		last = e.lastBehind(o.Limit)
+	}
+	if fed != nil && r.Recording {
+		last = min(last, fed.through)
 	}
 	if e.Group.Limit > 0 {
 		last = min(last, e.InputsWritten)
@@ -330,11 +347,11 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 	}
 	isConfirmed := p.unconfirmed != 0 && (p.unconfirmed <= e.Confirmation.Through || e.Confirmation.Span == 0)
 	goesOn := e.successorOf(r) != nil
-	mayFeed := r.Recording && e.InputsWritten != 0 && e.isReadInLane(r)
+	mayFeed := p.awaitsFeed || (r.Recording && e.InputsWritten != 0 && e.isReadInLane(r))
 	if !goesOn && !mayFeed && last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(e.Retry && p.hasNews(&e.Outlook)) && !isConfirmed {
 		return 0, false
 	}
-	p.unconfirmed = 0
+	p.unconfirmed, p.awaitsFeed = 0, false
 	p.last = last
 	p.lastUnseen = lastUnseen
 	return last, true

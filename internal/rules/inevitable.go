@@ -52,7 +52,7 @@ func (n *inevitability) advance(
 	if !n.rule.analysis.hasHarmless() {
 		return nil, nil
 	}
-	if n.feeds != nil { // Its outlook takes all records for complete.
+	if n.fed != nil { // Its outlook takes all records for complete.
 		n.since = nil
 		return nil, nil
 	}

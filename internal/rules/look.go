@@ -62,7 +62,7 @@ type LookPlan struct {
 }
 
 // PlanLook returns the look that a lane is due, or nil. Points that are older than patience when they come are left alone.
-func PlanLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, patience time.Duration) *LookPlan {
+func PlanLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, patience time.Duration, wasAwaited func(watermark.LateWrite) bool) *LookPlan {
 	pending, through := o.LateWrites.After(max(state.LookedAt, state.First)), min(c.Through, o.Tenant)
 	young := pending.After(through)
 	ripe := pending[:len(pending)-len(young)]
@@ -72,7 +72,7 @@ func PlanLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, pati
 	}
 	for _, w := range ripe {
 		p.reached = watermark.Span{From: min(p.reached.From, max(w.Oldest, w.At-patience.Milliseconds())), To: w.At}
-		p.mayBeShort = p.mayBeShort || w.At-w.Oldest > c.Span+c.Lateness
+		p.mayBeShort = p.mayBeShort || (w.At-w.Oldest > c.Span+c.Lateness && !wasAwaited(w))
 	}
 	hasWaited := func(d time.Duration) bool { return len(ripe) > 0 && ripe[0].At <= through-d.Milliseconds() }
 	if hasWaited(longestPutOff) {

@@ -55,9 +55,8 @@ type replay struct {
 	// maySleep says that the passing of time alone would change nothing in the series that the replay found awaited.
 	maySleep bool
 
-	// feeds are as in confirm_feeds.go. A recorder has written all up to wholeThrough that no young gap can reach.
-	feeds        []*feed
-	wholeThrough int64
+	// fed is nil unless the rule goes by feeds.
+	fed *fedInputs
 
 	marks outputWatermarks
 	// failed has the windows in which the rule fails.
@@ -451,11 +450,14 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 	recorded := map[string]int64{}
 	var batch []model.Series
 	var unfinished error
-	whole := e.window(len(windows) - 1)
+	partial := e.window(len(windows)) // It is the first window that lacks more than young gaps can reach.
 	for i, vector := range windows {
 		out := output{at: e.window(i)}
 		if out.at == next.next {
 			next.outputs = maps.Clone(outputs)
+		}
+		if e.Expiry.covers(e.rule, out.at) || e.failed[out.at] {
+			partial = min(partial, out.at)
 		}
 		if e.Expiry.covers(e.rule, out.at) {
 			continue
@@ -472,6 +474,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		}
 		change, err := e.rule.record(vector, rulestate.Rule{Outputs: outputs}, &out)
 		if err != nil {
+			partial = min(partial, out.at)
 			continue // The group's own window will record nothing either.
 		}
 		for _, ls := range change.Appeared {
@@ -493,7 +496,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 					batch = append(batch, point)
 				}
 			} else if e.unconfirmed[string(point.Labels)] == 0 {
-				whole = min(whole, out.at-1)
+				partial = min(partial, out.at)
 			}
 		}
 		if len(batch) > maxEarlyItems {
@@ -509,7 +512,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 	}
 	e.progress.recorded = recorded
 	if unfinished == nil && len(e.progress.leftOut) == 0 {
-		e.wholeThrough = whole
+		e.progress.feed, unfinished = e.makeFeed(ctx, partial)
 	}
 	return unfinished
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -306,19 +305,6 @@ func (h *ruleHistory) checkPages(t *testing.T, oracle *ruleManager, posted func(
 
 func TestRulesGiveWhatPrometheusDoesOnCompleteData(t *testing.T) {
 	t.Parallel()
-	playRuleHistories(t, true)
-}
-
-func TestAnEditDuringACutMarksNoWholeRecords(t *testing.T) {
-	t.Parallel()
-	if knownbug.OpenByChance(t, "G254", `incomplete: rules recorded \S+ from`) {
-		return
-	}
-	playRuleHistories(t, false)
-}
-
-// playRuleHistories compares every record either way. With endsMarks it first accepts the loss that G254 reports.
-func playRuleHistories(t *testing.T, endsMarks bool) {
 	var mu sync.Mutex
 	var posted []postedAlert
 	alertmanager := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -356,9 +342,6 @@ func playRuleHistories(t *testing.T, endsMarks bool) {
 				}
 			}
 			oracle.evaluate(slices.DeleteFunc(windows, func(w ruleWindow) bool { return w.at.After(h.at(rulesEnd + 3)) }))
-			if endsMarks {
-				h.must("PUT", "/admin/tenants/"+h.id, fmt.Sprintf(`{"loss_accepted_until": %d}`, h.at(rulesEnd+3).Unix()))
-			}
 			h.checkPoints(t, oracle)
 			h.checkPages(t, oracle, func() []postedAlert {
 				mu.Lock()
