@@ -47,7 +47,8 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 			}
 		}
 	}
-	return s.askForNamesakes(ctx, question, places)
+	awaited := s.awaitedHeirs(ctx, r, tenant, to, ending) // This comes first, so that an heir which is not awaited has its pages by now.
+	return append(awaited, s.askForNamesakes(ctx, question, places)...)
 }
 
 // resolutions implements notify.DispatcherConfig.Resolutions.

@@ -226,7 +226,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 			}
 		}
 		for tenant, sources := range finished {
-			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, sources)); len(through) > 0 {
+			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, s.inheritedFrom(ctx, tenant, sources))); len(through) > 0 {
 				finish := catalog.FinishRevisions{Tenant: tenant, Through: through}
 				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -69,6 +71,7 @@ type Scheduler struct {
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
 	unpaged        unpagedBook
+	rosters        *lru.Cache[rosterKey, *alertRoster]
 
 	looks                   atomic.Int64 // see maxLooks
 	passesInOtherTiers      atomic.Int64 // see maxEarlyPasses
@@ -81,7 +84,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), hasRoom: make(chan struct{}, 1), events: make(chan func(), maxRunning),
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, kept: map[model.Partition]keptGroups{},
-		time: clusterTime{clock: cfg.Clock},
+		time: clusterTime{clock: cfg.Clock}, rosters: newAlertRosters(),
 	}
 	s.cfg.Marks = awaitingRestored{cfg.Marks, func() int64 { return cfg.Clock.Now().UnixMilli() }}
 	s.replicas.Store(&map[model.Partition]Replica{})

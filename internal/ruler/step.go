@@ -70,6 +70,8 @@ type work struct {
 	selectorsOf *rules.Group
 	// samplingsDue is the window in which to call noteSamplings for all rules.
 	samplingsDue int64
+	// heirWaitsUntil is the monotonic time until which the revision's first window waits for the old place of a rule, or zero.
+	heirWaitsUntil time.Duration
 
 	took time.Duration
 }
@@ -278,7 +280,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.Inputs = rules.Inputs{
 		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
 		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
-		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(),
+		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(), OldPlace: s.oldPlace,
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))

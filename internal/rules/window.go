@@ -91,6 +91,7 @@ type Inputs struct {
 	Unstarted  *Unstarted
 	// LooksAgain says that the log may note the windows in which an alerting rule fails. See look.go.
 	LooksAgain bool
+	OldPlace   OldPlace
 }
 
 // A Window is the evaluation of a lane's next window. It can be run again
@@ -380,6 +381,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	followed := withPending(before, w.Unstarted.pending(w.state, r))
 	breaches, over, err := w.confirmedBreaches(ctx, store, r, followed)
 	if err != nil {
+		return rulestate.Change{}, err
+	}
+	if err := w.inheritStarts(ctx, store, r, before, breaches); err != nil {
 		return rulestate.Change{}, err
 	}
 	if breaches, err = w.judgeHoles(ctx, store, r, breaches, followed); err != nil {
