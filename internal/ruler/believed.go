@@ -7,18 +7,18 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// A gap does not age while its sender is awaited. So a write can be much later than confirm_seconds, and still come while every
-// recorder waits for it. Its partition cannot know that, but a node that has followed the tenant's outlooks does.
+// A write can be much later than confirm_seconds, and still come while every recorder waits for it: another partition may have held
+// the tenant's watermark, and a gap does not age while Tidemark is out of reach. The write's own partition cannot know that, but a
+// node that has followed the tenant's outlooks does.
 
-// beliefs says how old a gap had to be for a tenant's rules to go on without its points, before each late write. It is never
-// changed in place.
+// beliefs says up to what time a tenant's windows could have gone on without points, before each late write. It is never changed in place.
 type beliefs struct {
 	// latest covers the outlooks so far, and is zero before the first.
 	latest belief
 	before map[watermark.LateWrite]belief
 }
 
-// A belief is the furthest rules.Confirmation.Through of the outlooks up to a monotonic time.
+// A belief is the furthest that both the watermark and rules.Confirmation.Through had come, by a monotonic time.
 type belief struct {
 	through int64
 	at      time.Duration
@@ -42,12 +42,12 @@ func (b beliefs) with(o *watermark.Outlook, confirm, lateness, now time.Duration
 		}
 		b.before = before
 	}
-	b.latest = belief{through: max(b.latest.through, rules.NewConfirmation(o, confirm, lateness).Through), at: now}
+	b.latest = belief{through: max(b.latest.through, min(o.Tenant, rules.NewConfirmation(o, confirm, lateness).Through)), at: now}
 	return b
 }
 
-// wasAwaited reports whether a late write is known to have come before any recorder of the lane had given up on its points.
-// An earlier leader may have gone by later outlooks.
+// wasAwaited reports whether a late write is known to have come before any window of the lane had given up on its points.
+// An earlier leader may have gone by later outlooks. What was written ahead is left to compareBeforeEdit.
 func (s *step) wasAwaited(w watermark.LateWrite) bool {
 	b := s.beliefs.before[w]
 	return b.through != 0 && b.at > s.owner.ledSince && w.Oldest > max(b.through, s.owner.Outlook(s.tenant).ReleasedAt)

@@ -211,3 +211,38 @@ func TestAnAlertThatWasSilencedThroughoutDoesNotPageWhileItsEndIsAwaited(t *test
 		})
 	}
 }
+
+// A pod's first point, at 100 s, is high. Its next ones come at 165 s, or on time.
+func TestANewPodsOnlyPointStandsInAnAggregateForNoLongerThanTheOthersStep(t *testing.T) {
+	for _, step := range []int{5, 15, 60} {
+		history := func(isLate bool, confirm *float64) (records string, pagedAt int) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.tenant.Settings.ConfirmSeconds = confirm
+				for at := -200; at < 400; at += step {
+					w.store(w.sent, model.FromStrings(model.MetricName, "load", "pod", "old"), w.epoch+1000*int64(at), 1)
+					if at >= 100 {
+						w.store(w.sent, model.FromStrings(model.MetricName, "load", "pod", "new"), w.epoch+1000*int64(at), stepAt(101, 9, 1)(at))
+					}
+				}
+				if isLate {
+					w.failUnseen(`load{pod="new"}`, 101, 165, 165)
+				}
+				w.runTo(50)
+				w.load(fmt.Sprintf(`{name: g, interval: 5s, rules: [{record: total, expr: sum(load)}, {alert: False, expr: avg(load) > 4, for: %ds},
+					{alert: True, expr: avg(load) > 4, for: %ds}]}`, step+10, step-5), 0)
+				if !isLate {
+					pagedAt = w.pagedAt("True", 200)
+				}
+				assert.NotContains(t, w.runTo(350), "False", "a step of %d s", step)
+				records = w.points("total")
+			})
+			return records, pagedAt
+		}
+		want, onTime := history(false, new(0.0))
+		_, pagedAt := history(false, nil)
+		got, _ := history(true, nil)
+		assert.Equal(t, want, got, "a step of %d s", step)
+		assert.InDelta(t, onTime, pagedAt, 1, "a step of %d s", step)
+	}
+}

@@ -39,6 +39,8 @@ type earlyWork struct {
 	putOffAt time.Duration
 	// fedThrough is that of its last pass.
 	fedThrough int64
+	// outOfReach has the monotonic times until which some rules are left out. See out_of_reach.go.
+	outOfReach map[*query.Prepared]time.Duration
 }
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
@@ -145,7 +147,9 @@ func (s *step) planNextPass(pass *rules.EarlyPass, began time.Duration, isPutOff
 		work.limitDue = min(work.limitDue, max(s.confirmedAt(due), s.outlook.Limit))
 	}
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
-	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
+	if work.restedAt = now; !s.metOutOfReach { // The next pass will not wait for that.
+		work.restedAt += earlyRest * (now - began - s.askedForGaps)
+	}
 	work.retryAt, work.asleep = 0, false
 	if work.progress.Waiting() && !isPutOff {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
@@ -159,6 +163,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	}
 	if s.stillAwaits(q.Expr) {
 		return nil, nil, errAwaitsRestore{}
+	}
+	if q.Outlook.AsksForLagging() && s.isOutOfReach(q.Expr) {
+		return nil, nil, waitf(WaitQuery, "%v", rules.ErrUnreadable)
 	}
 	purpose := "early pass of "
 	if q.Confirms != "" {
@@ -184,6 +191,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	}
 	if len(answer.Unreadable) > 0 && q.Outlook.AsksForOverdue() {
 		return nil, nil, rules.ErrUnreadable
+	}
+	if len(answer.Unreadable) > 0 && q.Outlook.AsksForLagging() {
+		s.noteOutOfReach(q.Expr)
 	}
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)

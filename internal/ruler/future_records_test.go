@@ -1,25 +1,25 @@
 package ruler
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// The date is ten minutes ahead for half a minute, and no sender holds the watermark back. The load rises before that date comes.
-func TestWhatWasRecordedUnderAFutureDateGivesWayToTheTrueValues(t *testing.T) {
-	if knownbug.Open(t, "A14", "values of the wrong date have stayed") {
-		return
-	}
-	recorded := func(ahead time.Duration) (points string) {
+// The date is ahead for half a minute, and no sender holds the watermark back. The load rises before that date comes.
+func TestWhatWasRecordedUnderAFutureDateIsMarked(t *testing.T) {
+	recorded := func(ahead time.Duration, isLeap bool) (points []string, isMarked func(second int64) bool) {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
-			w.send(`load 0-100=1 100-900=9`)
-			w.load(`{name: g, interval: 10s, rules: [{record: total, expr: sum(load)}]}`, 0)
+			w.clocksStartAhead.Store(!isLeap)
+			w.send(`load 0-100=1 100-1400=9`)
+			w.load(`{name: g, interval: 10s, rules: [{record: r0, expr: sum(load)}]}`, 0)
 			for i, by := range []time.Duration{ahead, 0} {
 				w.runTo(30 * (i + 1))
 				for _, n := range w.nodes {
@@ -27,10 +27,23 @@ func TestWhatWasRecordedUnderAFutureDateGivesWayToTheTrueValues(t *testing.T) {
 				}
 				w.ahead.Store(by.Milliseconds())
 			}
-			w.runTo(800)
-			points = w.points("total")
+			w.runTo(1350)
+			points, isMarked = pointsUntil(w.points("r0"), 1320), func(second int64) bool {
+				return w.shortRecords().Cover(tenant.ShortRecord{Metric: "r0", From: w.epoch + 1000*second, To: w.epoch + 1000*second})
+			}
 		})
-		return points
+		return points, isMarked
 	}
-	require.Equal(t, recorded(0), recorded(10*time.Minute), "values of the wrong date have stayed")
+	want, _ := recorded(0, true)
+	for ahead, isLeap := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Minute: false} {
+		got, isMarked := recorded(ahead, isLeap)
+		assert.NotEqual(t, want, got)
+		for _, record := range slices.Concat(want, got) {
+			if slices.Contains(want, record) != slices.Contains(got, record) {
+				at, _ := strconv.ParseInt(recordLine.FindStringSubmatch(record)[2], 10, 64)
+				assert.True(t, isMarked(at), "values of the wrong date are not marked: %s", record)
+			}
+		}
+		assert.False(t, isMarked(1300))
+	}
 }

@@ -238,3 +238,27 @@ func TestARatioIsHeldOnlyIfTheGapIsOnOneSide(t *testing.T) {
 		})
 	}
 }
+
+// With all its points the probe's average is never under 0.87, and the difference is always 120.
+func TestAnAverageOrAnOffsetThatReadsTheGapOfAnSDKOrARecoveryDoesNotPage(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.exportValues(dropping(func(s int) float64 { return stepAt(660, 1, 0)(s) + stepAt(690, 0, 1)(s) }), "__name__", "probe")
+			w.exportValues(dropping(func(s int) float64 { return float64(s + 100) }), "__name__", "jobs")
+			w.load(`{name: r, interval: 10s, rules: [{record: mean, expr: 'avg_over_time(probe[4m])'}, {alert: Flaky, expr: mean < 0.86}]}`, 1)
+			w.load(`{name: g, interval: 10s, rules: [{alert: Flaky, expr: 'avg_over_time(probe[4m]) < 0.86'}, {alert: Surge, expr: 'jobs - jobs offset 2m > 150'},
+				{alert: Down, expr: 'min_over_time(probe[4m]) < 1'}]}`, 0)
+			w.runTo(600)
+			if isLost {
+				w.runTo(650)
+				w.recovered[0].Store(w.epoch + 650_000)
+			} else {
+				w.cutSenderBetween(600, 670)
+			}
+			heard := w.runTo(1100)
+			assert.Contains(t, heard, "a: Down{")
+			assert.NotRegexp(t, "a: (Flaky|Surge){", heard)
+		})
+	}
+}

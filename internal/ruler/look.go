@@ -75,12 +75,27 @@ func (s *step) runLook(ctx context.Context, state *rulestate.Group) error {
 		return err
 	}
 	defer leave()
+	return s.newLook(s.work.look.plan, state).Run(ctx, lookStore{s})
+}
+
+func (s *step) newLook(plan *rules.LookPlan, state *rulestate.Group) *rules.Look {
 	s.view = nil // It must be no older than the late writes.
-	look := rules.Look{
-		LookPlan: s.work.look.plan, Group: s.work.group, State: state, External: s.external(), Holes: s.holes(), Dependences: s.dependences(),
+	return &rules.Look{
+		LookPlan: plan, Group: s.work.group, State: state, External: s.external(), Holes: s.holes(), Dependences: s.dependences(),
 		Floor: s.wholeSince(), RevisedAt: s.source.UpdatedAt, EditedAt: s.tenantGroups.editedAt(s.id),
 	}
-	return look.Run(ctx, lookStore{s})
+}
+
+// compareBeforeEdit marks the short records of the recorders that an edit changes or takes out, while their rules are still at
+// hand. An edit must not hang on that, so it has one try.
+func (s *step) compareBeforeEdit(ctx context.Context, state *rulestate.Group) {
+	plan := rules.PlanLastLook(&s.outlook, s.confirmation(), state, s.tenant.Settings.Patience())
+	if plan == nil || s.tenantGroups.entries[s.id] == nil {
+		return
+	}
+	if err := s.newLook(plan, state).AtChangedRecords(ctx, lookStore{s}, s.work.succession.Lasting, usualLookTime); err != nil {
+		s.cfg.Logger.Warn("records that late points may have reached could not be marked", "tenant", s.tenantID, "group", s.source.Name, "error", err)
+	}
 }
 
 // wholeSince returns a time from which a window still has the points that it had, as far as deletions and retention go.

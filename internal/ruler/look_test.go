@@ -177,3 +177,28 @@ func TestAnEditDuringACutMarksNoWholeRecords(t *testing.T) {
 		})
 	}
 }
+
+// A silent site holds the tenant from 90 s on, though not in the partition that takes the late points. Those of host b are the site's, and
+// its recorder waits. Nothing awaits host a, so once its gap is old its recorder writes ahead without it.
+func TestAnEditInAHoldMarksOnlyTheRecordsThatWereWrittenAheadWithoutLatePoints(t *testing.T) {
+	const group = `{name: r, interval: %ds, rules: [{record: a, expr: 'sum_over_time(load{host="a"}[10s])'}, {record: b, expr: 'sum_over_time(load{host="b"}[10s])'},
+		{alert: Reader, expr: a > 1000 or b > 1000}]}`
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-900=10` + "\n" + `load{host="b",late="yes"} 0-900=1`)
+		w.failUnseen(`load{host="a"}`, 130, 150, 300)
+		w.runTo(20)
+		w.load(fmt.Sprintf(group, 5), 0)
+		w.runTo(90)
+		w.fail("source", true)
+		w.fail("only silent series", true)
+		w.fail("sender", true)
+		w.runTo(280)
+		w.load(fmt.Sprintf(group, 4), 0)
+		w.runTo(310)
+		w.fail("sender", false)
+		w.runTo(700)
+		assert.Len(t, w.shortRecords(), 1)
+		assert.True(t, w.shortRecords().Cover(tenant.ShortRecord{Metric: "a", From: w.epoch + 136_000, To: w.epoch + 138_000}), w.shortRecords())
+	})
+}

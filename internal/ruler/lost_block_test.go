@@ -47,6 +47,18 @@ func TestAnAlertPagesOnTimeThoughAnotherOfItsGroupWaitsForABlock(t *testing.T) {
 	}
 }
 
+// Each query for the block waits ten seconds for the dead node, whose loss holds the tenant.
+func TestAnAlertPagesOnTimeInAHoldThoughAnotherOfItsGroupWaitsForABlock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a").withoutABlock("bucket and a node", weeklyAlert+`, {alert: High, expr: load > 5}`)
+		w.fail("sender", true)
+		assert.Regexp(t, `^a: High{host="a"} fires from 10\ds\n$`, w.runTo(127))
+		w.fail("sender", false)
+		w.fail("bucket and a node", false)
+		assert.Contains(t, w.runTo(400), `Weekly{host="a"} fires from 10`)
+	})
+}
+
 func TestAnAlertPagesOnTimeThoughItsGroupReadsOneThatWaitsForABlock(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")

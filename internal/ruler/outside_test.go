@@ -202,6 +202,9 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		return nil, budget.Exceeded("max_query_seconds", "too long")
 	case w.fails("series") && strings.Contains(r.Expr.String(), "costly"):
 		return nil, budget.Exceeded("max_query_series", "too many")
+	case w.fails("bucket and a node") && strings.Contains(r.Expr.String(), "[1w]"):
+		time.Sleep(10 * time.Second)
+		return &query.Answer{Coverage: query.Coverage{Missing: []model.Partition{1}, Unreadable: []model.Partition{1}}}, nil
 	case (w.fails("block") || w.fails("bucket")) && strings.Contains(r.Expr.String(), "[1w]"):
 		return &query.Answer{Coverage: query.Coverage{Missing: []model.Partition{1}, Unreadable: []model.Partition{1}, Lost: w.fails("block")}}, nil
 	case w.fails("gap checks") && o.Outlook.AsksForOverdue():

@@ -111,7 +111,8 @@ func TestOnlyARangeThatARestoreLeavesShortIsHeld(t *testing.T) {
 func TestAnAverageOrAnOffsetThatReadsTheGapOfARestoreDoesNotPage(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newRestoredWorld(t, `{alert: Flaky, expr: 'avg_over_time(probe[4m]) < 0.8'}`, `{alert: Surge, expr: 'jobs - jobs offset 2m > 150'}`,
-			`{alert: Down, expr: 'min_over_time(probe[4m]) < 1'}`)
+			`{alert: Down, expr: 'min_over_time(probe[4m]) < 1'}`,
+			`{record: mean, expr: 'avg_over_time(probe[4m])'}`, `{alert: Flaky, expr: mean < 0.8}`, `{record: added, expr: jobs - jobs offset 2m}, {alert: Surge, expr: added > 150}`)
 		w.send("probe -70--60=1 10-20=1 20-50=0 50-900=1")
 		for at := -300; at < 900; at++ {
 			if at < -60 || at >= 10 {

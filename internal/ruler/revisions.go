@@ -136,6 +136,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 	if err := s.restAfterStall(state); err != nil {
 		return err
 	}
+	s.compareBeforeEdit(ctx, state)
 	end := min(s.source.EndedAt, s.Now())
 	if len(s.revisions) == 1 {
 		if err := s.endSeries(ctx, state, end); err != nil {

@@ -56,7 +56,11 @@ func TestAGapJoinsNoTwoBlips(t *testing.T) {
 				w.exportValues(dropping(func(s int) float64 { return 1 - isBlip(s) }), "__name__", "healthy")
 				w.exportValues(dropping(func(s int) float64 { return 500 * blips(s) }), "__name__", "errs")
 				w.exportValues(dropping(func(s int) float64 { return 200*float64(s+100) + 20000*blips(s) }), "__name__", "requests")
-				assert.Equal(t, want, w.pagesOfRuleAcrossOutage("for: "+wait+", expr: '"+expr+"'", 900), "%s for %s", expr, wait)
+				until := 900
+				if strings.HasPrefix(expr, "avg") {
+					until = 920 // The gap can move an average either way, until it leaves the range at 890 s.
+				}
+				assert.Equal(t, want, w.pagesOfRuleAcrossOutage("for: "+wait+", expr: '"+expr+"'", until), "%s for %s", expr, wait)
 			})
 		}
 	}

@@ -111,6 +111,8 @@ type step struct {
 	view   *query.View
 	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
 	askedForGaps time.Duration
+	// metOutOfReach says that the step has called noteOutOfReach.
+	metOutOfReach bool
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
 	// leaving is what the step has put into its owner's.
@@ -234,6 +236,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if s.isStillUnconfirmed(ctx, state) {
 		return nil
 	}
+	if err := s.markRepeated(ctx, state); err != nil {
+		return err
+	}
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
@@ -347,7 +352,8 @@ func (s *step) queryBatch(ctx context.Context, purpose string, requests []query.
 	var cheap []query.Request
 	var places []int
 	for i, r := range requests {
-		if s.work.costly[r.Expr.String()] == nil && !s.stillAwaits(r.Expr) {
+		isEarly := o.AsksForLagging() || purpose == PurposeAhead
+		if s.work.costly[r.Expr.String()] == nil && !s.stillAwaits(r.Expr) && !(isEarly && s.isOutOfReach(r.Expr)) {
 			cheap = append(cheap, r)
 			places = append(places, i)
 		}

@@ -87,6 +87,8 @@ type world struct {
 	// leavesGaps has the world store what cluster version 8 did. See v8_world_test.go.
 	leavesGaps atomic.Bool
 	short      atomic.Pointer[tenant.ShortRecords]
+	// clocksStartAhead says that no log has seen the date leap forwards.
+	clocksStartAhead atomic.Bool
 	// unfinalized says that the cluster is at the version of the last release.
 	unfinalized atomic.Bool
 	// unanchored has groups saved without an anchor, as they were before cluster version 11.
@@ -158,7 +160,7 @@ func (w *world) start(i int) {
 	n.scheduler = NewScheduler(Config{
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
-		Partitions: partitions, LeaptOver: func(at int64) bool { return time.Since(time.UnixMilli(at)) <= farBack },
+		Partitions: partitions, LeaptOver: func(at int64) bool { return time.Since(time.UnixMilli(at)) <= farBack && !w.clocksStartAhead.Load() },
 		Notifier: notify.NewClient(notify.Config{
 			URLs: []string{"http://operator"}, TenantURLs: func(string) []string { return w.destinations },
 			Pagers: &w.pager, Transport: w,

@@ -9,33 +9,50 @@ import (
 )
 
 // lack.go finds the selectors whose missing points push an alert one way. Others can go either way: an average of the points that
-// are left, or the outdated value that an offset finds in a hole. A restore leaves a hole in all series, so those count too.
+// are left, or the outdated value that an offset finds in a hole. Those count too, also by way of recording rules.
 
-// lackingOfRestore returns the selectors by which the time that a restored tenant lacks may start the rule's alerts.
-func (j *holeJudge) lackingOfRestore() []dependence {
-	if j.eitherWay == nil {
-		j.eitherWay = append(j.rule.readsEitherWay(), j.Dependences.of(j.rule, present)...)
-	}
-	return j.eitherWay
+// eitherWay stands for such selectors among the effects of Dependences.
+const eitherWay effect = 0
+
+// mayStart returns the selectors by which a hole in all series may start the rule's alerts.
+func (j *holeJudge) mayStart() []dependence {
+	return slices.Concat(j.Dependences.of(j.rule, eitherWay), j.Dependences.of(j.rule, present))
 }
 
-// readsEitherWay returns the times of such selectors. It is never nil.
-func (r *Rule) readsEitherWay() []dependence {
-	found := []dependence{}
+// walkEitherWay finds such selectors of a rule. All count if its records are read in such a way.
+func (f *lackFinder) walkEitherWay(r *Rule, outer dependence, allCount bool) {
 	expr, err := query.Parse(r.Expr.String())
-	if err != nil || r.breachesAreFinal() {
-		return found
+	if err != nil || (!r.Recording && r.breachesAreFinal()) || slices.ContainsFunc(f.path, func(p *Rule) bool { return p.Key == r.Key }) {
+		return
 	}
 	resolveDurations(expr)
+	f.path = append(f.path, r)
+	defer func() { f.path = f.path[:len(f.path)-1] }()
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		if v, ok := node.(*parser.VectorSelector); ok {
-			if times := timesOf(v, path); times.ahead < 0 || slices.ContainsFunc(path, weighsAllPoints) {
-				found = append(found, dependence{offset: -times.ahead, length: times.reach + times.ahead})
+		v, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		if f.seen++; f.seen > maxSelectors {
+			return nil
+		}
+		times, read, d := timesOf(v, path), readsOf(v)[0], outer
+		kept, _ := r.influenceOf(read)
+		d.offset, d.length, d.kept = d.offset-times.ahead, d.length+min(times.reach+times.ahead, longestReach), d.kept.and(kept)
+		counts := allCount || times.ahead < 0 || slices.ContainsFunc(path, weighsAllPoints)
+		for _, g := range f.writersOf(read.selector()) {
+			written := d
+			written.length, written.throughRecords = d.length+g.Interval, true
+			for _, recorder := range g.RecordersOf(read.selector().name) {
+				f.walkEitherWay(recorder, written, counts)
 			}
+		}
+		if counts {
+			d.selector, d.metric = selectorAgo(v, 0).String(), read.selector().name
+			f.found = append(f.found, d)
 		}
 		return nil
 	})
-	return found
 }
 
 // weighsAllPoints reports whether a node is a function of a range, other than those that missing points move one way or not at all.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,13 +22,8 @@ import (
 //
 // A point may fill a gap at any moment. So a result counts as checked only if it was read after the gaps were.
 
-const (
-	// longestUsualHistory bounds how far back a series' step is sought in a window in which no alert changes.
-	longestUsualHistory = time.Hour
-	// commonStep is Prometheus's default. An aggregate takes a series with only one point to have it, or each new pod would
-	// delay the pages of its whole job.
-	commonStep = time.Minute
-)
+// longestUsualHistory bounds how far back a series' step is sought in a window in which no alert changes.
+const longestUsualHistory = time.Hour
 
 // A gapInput is a selector of a rule, and the times that it reads.
 type gapInput struct {
@@ -95,9 +91,9 @@ func (r *Rule) influenceOf(read Read) (kept labelFilter, isAggregated bool) {
 
 // A gapQuestion asks for the gaps that are due in a span, of the series that a query selects.
 type gapQuestion struct {
-	text    string
-	due     watermark.Span
-	history int64
+	selector string
+	due      watermark.Span
+	history  int64
 }
 
 func (q gapQuestion) outlook() *watermark.Outlook { return watermark.AskForOverdue(q.due, q.history) }
@@ -109,6 +105,9 @@ type gapFinding struct {
 	isUnknown bool
 	// number counts the answers that came before it.
 	number int
+	// selector is the question's. steps has those of its jobs, once borrowedStep has needed them.
+	selector string
+	steps    map[string]int64
 }
 
 // gapFindings are shared by the rules of one Batch.
@@ -212,7 +211,13 @@ func (c *confirmer) youngest(ctx context.Context, windows watermark.Span, among 
 		}
 		for _, s := range among(found) {
 			for _, g := range s.Gaps {
-				if missed, reaches := c.missedIn(read, in, g); reaches {
+				var step int64
+				if g.FollowsOnlyPoint() && g.Unsure && in.isAggregated && g.After < read.To && g.After+commonStep.Milliseconds() > c.throughFor(s.Awaited) {
+					if step, err = c.borrowedStep(ctx, found.gapFinding, s.Labels); err != nil {
+						return nil, err
+					}
+				}
+				if missed, reaches := c.missedIn(read, in, g, step); reaches {
 					note(missed, s)
 				}
 			}
@@ -225,14 +230,15 @@ func (c *confirmer) youngest(ctx context.Context, windows watermark.Span, among 
 // the lateness, so the point of a punctual series has come by the time that such a window is evaluated.
 func (c Confirmation) mostJitter() int64 { return c.Lateness / 3 }
 
-// missedIn reports whether a gap may lack a point in the times that an input reads, and the time from which it ages.
-func (c *confirmer) missedIn(read watermark.Span, in *gapInput, g watermark.Gap) (missed int64, reaches bool) {
+// missedIn reports whether a gap may lack a point in the times that an input reads, and the time from which it ages. The step is
+// borrowedStep's, or 0.
+func (c *confirmer) missedIn(read watermark.Span, in *gapInput, g watermark.Gap, step int64) (missed int64, reaches bool) {
 	first := g.Due - min((g.Due-g.After)/5, c.mostJitter())
 	switch {
 	case g.FollowsOnlyPoint() && !g.Unsure:
 		return 0, false // It is listed as unsure too.
 	case g.FollowsOnlyPoint() && in.isAggregated:
-		first = g.After + max(c.interval, commonStep).Milliseconds()
+		first = g.After + cmp.Or(step, max(c.interval, commonStep).Milliseconds())
 		g.Due = first
 	case g.FollowsOnlyPoint(): // The first window that sees a new series goes by the point that it has.
 		first = g.After + c.interval.Milliseconds()
@@ -295,11 +301,11 @@ func (c *confirmer) questionOf(in *gapInput) (gapQuestion, *query.Prepared) {
 		history = min(history, longestUsualHistory)
 	}
 	q := gapQuestion{
-		text: "count({" + strings.Join(matchers, ",") + "})", history: history.Milliseconds(),
+		selector: "{" + strings.Join(matchers, ",") + "}", history: history.Milliseconds(),
 		due: watermark.Span{From: c.Through + 1, To: c.last + c.ahead.Milliseconds() + c.mostJitter()},
 	}
-	if in.count == nil || in.count.String() != q.text {
-		in.count, _ = query.Prepare(q.text) // The gaps are then unknown.
+	if text := "count(" + q.selector + ")"; in.count == nil || in.count.String() != text {
+		in.count, _ = query.Prepare(text) // The gaps are then unknown.
 	}
 	return q, in.count
 }
@@ -363,7 +369,7 @@ func (b *Batch) keepGaps(q gapQuestion, series []query.LaggingSeries, isUnknown 
 	if b.gaps == nil {
 		b.gaps = gapFindings{}
 	}
-	b.gaps[q] = &gapFinding{series: series, isUnknown: isUnknown, number: len(b.gaps)}
+	b.gaps[q] = &gapFinding{series: series, isUnknown: isUnknown, number: len(b.gaps), selector: q.selector}
 	return b.gaps[q]
 }
 

@@ -91,7 +91,8 @@ type Graph struct {
 	// ceases has, for each metric that a superseded revision records, the latest end of such a rule.
 	ceases map[string]int64
 	// shares are those of the groups that record or read a metric of several groups. See TellApart.
-	shares map[uint64]*Shares
+	shares       map[uint64]*Shares
+	byFixedLabel map[metricLabel]map[string][]uint64
 
 	mu           sync.Mutex
 	dependencies map[uint64][]Dependency

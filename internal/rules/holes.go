@@ -80,7 +80,11 @@ func (d *Dependences) of(r *Rule, e effect) []dependence {
 			}
 			return groups[id]
 		}}
-		f.walkRule(r, e, dependence{})
+		if e == eitherWay {
+			f.walkEitherWay(r, dependence{}, false)
+		} else {
+			f.walkRule(r, e, dependence{})
+		}
 		if found = f.found; d.known == nil {
 			d.known = map[ruleEffect][]dependence{}
 		}
@@ -102,8 +106,6 @@ type holeJudge struct {
 	// shortfalls has the alerts that are in breach in one window only with their gaps filled.
 	shortfalls   map[string]bool
 	shortfallsAt int64
-	// eitherWay is the result of lackingOfRestore.
-	eitherWay []dependence
 	// takeover is the result of ofTakeover, in which isOfTakeover is set.
 	takeover     *holeJudge
 	isOfTakeover bool
@@ -131,7 +133,7 @@ func (j *holeJudge) judge(
 	if !j.areKept() {
 		return breaches, nil
 	}
-	if window <= j.Restored.To && len(j.lackingOfRestore()) > 0 {
+	if window <= j.Restored.To && len(j.mayStart()) > 0 {
 		maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool { return !j.early[key].Firing() })
 	}
 	if err := j.dropStartsInTakeover(ctx, window, breaches, before); err != nil {
@@ -201,7 +203,7 @@ func (j *holeJudge) mayEndForHole(ctx context.Context, window int64, a rulestate
 // holeThatStarts returns the hole that may be why an alert is in breach, or none.
 func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert model.Labels) (h rulestate.Hole, err error) {
 	if lost := j.LostUntil(); lost != 0 {
-		for _, d := range j.Dependences.of(j.rule, present) {
+		for _, d := range j.mayStart() {
 			until := min(lost+(d.offset+d.length).Milliseconds(), max(lost, window)+mostHeld)
 			if window <= until && d.against == nil {
 				h = rulestate.Hole{Until: max(h.Until, until), Cause: rulestate.Lost}
@@ -216,8 +218,10 @@ func (j *holeJudge) holeThatStarts(ctx context.Context, window int64, alert mode
 	if until := max(j.readsRestoredUntil(window), unrecorded, uncopied); until > h.Until {
 		h = rulestate.Hole{Until: until, Cause: rulestate.Lost}
 	}
-	if h.Until == 0 && len(j.Outages) > 0 {
-		h.Until, err = j.readsGapUntil(ctx, window, alert, present, heededAfter)
+	for _, e := range []effect{present, eitherWay} {
+		if h.Until == 0 && len(j.Outages) > 0 && err == nil {
+			h.Until, err = j.readsGapUntil(ctx, window, alert, e, heededAfter)
+		}
 	}
 	return h, err
 }
@@ -229,7 +233,7 @@ func (j *holeJudge) readsRestoredUntil(window int64) (until int64) {
 	if gap.To == 0 || window > gap.To+mostHeld {
 		return 0
 	}
-	for _, d := range j.lackingOfRestore() {
+	for _, d := range j.mayStart() {
 		offset, length := d.offset.Milliseconds(), d.length.Milliseconds()
 		last := gap.To + min(offset+length, mostHeld)
 		if d.against == nil && length < gapLengthsHeld*(gap.To-gap.From) && gap.From+offset <= window && window <= last {

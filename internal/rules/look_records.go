@@ -1,11 +1,16 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Records are never replaced, since failovers, retries and caches rely on the first value. So a look compares them with what
@@ -51,6 +56,38 @@ func (l *Look) atRecords(ctx context.Context, r *Rule, mayCompare bool) error {
 		return nil
 	}
 	return l.store.NoteShort(ctx, l.Dependences.withDerived(short, l.interval()))
+}
+
+// PlanLastLook is PlanLook for the records of a revision that is about to give way, and so cannot wait for the writes to cease.
+func PlanLastLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, patience time.Duration) *LookPlan {
+	p := &LookPlan{reached: watermark.Span{From: math.MaxInt64}, settled: math.MaxInt64}
+	for _, w := range o.LateWrites.After(max(state.LookedAt, state.First)) {
+		p.reached = watermark.Span{From: min(p.reached.From, max(w.Oldest, w.At-patience.Milliseconds())), To: w.At}
+		p.mayBeShort = p.mayBeShort || w.At-w.Oldest > c.Span+c.Lateness
+	}
+	if state.Last == 0 || p.reached.From > state.Last || !p.mayBeShort {
+		return nil
+	}
+	p.mayBeShort = false // The lane's next look deals with the windows that cannot be compared.
+	return p
+}
+
+// AtChangedRecords runs such a plan for the recorders that do not last. Those that it cannot compare within a time count as short.
+func (l *Look) AtChangedRecords(ctx context.Context, store LookStore, lasting map[rulestate.RuleKey]bool, within time.Duration) (failure error) {
+	l.store = store
+	comparing, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for _, r := range l.Group.Rules {
+		if !r.Recording || lasting[r.Key] || !r.In(l.State.Members) {
+			continue
+		}
+		l.mayBeShort = false
+		if store.Guard(comparing, r, func(ctx context.Context) error { return l.atRecords(ctx, r, true) }) != nil {
+			l.mayBeShort = true
+			failure = cmp.Or(failure, l.atRecords(ctx, r, false))
+		}
+	}
+	return failure
 }
 
 // readsWhatItWrites reports whether a recorder's result may now differ from its records only because those, or later ones, have been written.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -19,8 +20,8 @@ type Neighbour struct {
 	// Name includes the namespace.
 	Name string
 	Flow Flow
-	// Parse returns the group, or nil if it is not valid.
-	Parse func() *Group
+	// Text is its YAML.
+	Text []byte
 }
 
 // AnchorBeside returns the Anchor for a group that is saved at a time, or 0 if it may keep its windows.
@@ -40,6 +41,9 @@ func (f Flow) recordsMetricOf(r *Rule) bool { return r.Recording && slices.Conta
 // CheckReadsAhead refuses a group if a rule would read ahead into what its own circle of groups writes. No window can
 // wait for such points, because they wait for that window. So the rule would see them only when it is catching up.
 func (g *Group) CheckReadsAhead(neighbours []Neighbour) error {
+	if g.Ahead <= 0 && !slices.ContainsFunc(neighbours, Neighbour.readsAhead) {
+		return nil // The circle takes time by the square of the groups that share a metric.
+	}
 	own := uint64(len(neighbours))
 	flows := map[uint64]Flow{own: g.Flow()}
 	for i, n := range neighbours {
@@ -52,7 +56,7 @@ func (g *Group) CheckReadsAhead(neighbours []Neighbour) error {
 		if graph.cycles.visits[uint64(i)] == nil || !graph.InSameCycle(own, uint64(i)) {
 			continue
 		}
-		if other := n.Parse(); other != nil {
+		if other, _ := Parse(n.Text); other != nil {
 			circle, names = append(circle, other), append(names, "group "+n.Name)
 		}
 	}
@@ -66,6 +70,16 @@ func (g *Group) CheckReadsAhead(neighbours []Neighbour) error {
 		}
 	}
 	return nil
+}
+
+// readsAhead parses only a text that may spell out such a modifier, be it with an escape or a tag of YAML's.
+func (n Neighbour) readsAhead() bool {
+	text := bytes.ToLower(n.Text)
+	if !slices.ContainsFunc([]string{"offset", "smoothed", `\`, "!!"}, func(word string) bool { return bytes.Contains(text, []byte(word)) }) {
+		return false
+	}
+	g, _ := Parse(n.Text)
+	return g != nil && g.Ahead > 0
 }
 
 // readsAheadInto returns a rule whose later windows r may read, and the place of its group.

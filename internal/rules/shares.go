@@ -1,6 +1,10 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
 
 // Shares say which series of each metric a group writes and reads. The zero value is empty.
 //
@@ -34,6 +38,60 @@ func (g *Graph) TellApart(sharesOf func(group uint64) *Shares) {
 			g.shares[id] = sharesOf(id)
 		}
 	}
+	g.byFixedLabel = map[metricLabel]map[string][]uint64{}
+	for metric := range g.records {
+		if g.IsShared(metric) {
+			g.indexRecorders(metric)
+		}
+	}
+}
+
+// anyValue files a group that may give a label any value. No label has it.
+const anyValue = "\xff"
+
+// indexRecorders files the groups of a metric by each label that most of them fix, so that a reader need not try them all.
+func (g *Graph) indexRecorders(metric string) {
+	ids, fixedBy := g.Recorders(metric), map[string]int{}
+	written := func(id uint64) []fixedLabels {
+		if g.shares[id] == nil {
+			return []fixedLabels{nil}
+		}
+		return g.shares[id].written[metric]
+	}
+	for _, id := range ids {
+		for _, fixed := range written(id) {
+			for _, l := range fixed {
+				fixedBy[l.Name]++
+			}
+		}
+	}
+	for name, n := range fixedBy {
+		if 2*n <= len(ids) {
+			continue
+		}
+		byValue := map[string][]uint64{}
+		for _, id := range ids {
+			for _, fixed := range written(id) {
+				value := anyValue
+				if i := slices.IndexFunc(fixed, func(l labels.Label) bool { return l.Name == name }); i >= 0 {
+					value = fixed[i].Value
+				}
+				byValue[value] = append(byValue[value], id)
+			}
+		}
+		g.byFixedLabel[metricLabel{metric, name}] = byValue
+	}
+}
+
+// candidates returns at least the groups that may record what a lookup finds.
+func (g *Graph) candidates(l lookup) []uint64 {
+	fewest := g.records[l.name]
+	for _, m := range l.equal {
+		if byValue, ok := g.byFixedLabel[metricLabel{l.name, m.Name}]; ok && len(byValue[m.Value])+len(byValue[anyValue]) < len(fewest) {
+			fewest = slices.Concat(byValue[m.Value], byValue[anyValue])
+		}
+	}
+	return fewest
 }
 
 // IsShared reports whether several groups record a metric.
@@ -47,12 +105,14 @@ func (g *Graph) suppliers(reader uint64, metric string) (groups []uint64) {
 	if g.shares[reader] == nil {
 		return g.Recorders(metric)
 	}
-	lookups := g.shares[reader].read[metric]
-	isRead := func(f fixedLabels) bool { return slices.ContainsFunc(lookups, f.mayMatch) }
-	for _, id := range g.records[metric] {
-		if theirs := g.shares[id]; theirs == nil || slices.ContainsFunc(theirs.written[metric], isRead) {
-			groups = append(groups, id)
+	for _, l := range g.shares[reader].read[metric] {
+		isRead := func(f fixedLabels) bool { return f.mayMatch(l) }
+		for _, id := range g.candidates(l) {
+			if theirs := g.shares[id]; theirs == nil || slices.ContainsFunc(theirs.written[metric], isRead) {
+				groups = append(groups, id)
+			}
 		}
 	}
+	slices.Sort(groups)
 	return slices.Compact(groups)
 }

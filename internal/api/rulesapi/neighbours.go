@@ -23,10 +23,7 @@ func (a api) checkBesideOthers(group *catalog.RuleGroup, g *rules.Group, wasStor
 			continue
 		}
 		flow, _ := rules.FlowOf(other.Flow.Bytes(), other.YAML.Bytes()) // A group that is not valid reads and writes nothing.
-		neighbours = append(neighbours, rules.Neighbour{Name: other.Namespace + "/" + other.Name, Flow: flow, Parse: func() *rules.Group {
-			parsed, _ := rules.Parse(other.YAML.Bytes())
-			return parsed
-		}})
+		neighbours = append(neighbours, rules.Neighbour{Name: other.Namespace + "/" + other.Name, Flow: flow, Text: other.YAML.Bytes()})
 	}
 	group.Anchor = g.AnchorBeside(neighbours, group.UpdatedAt)
 	return g.CheckReadsAhead(neighbours)
