@@ -74,7 +74,7 @@ type spellLine map[string][]*rulestate.Page
 // not wait for another rule's with which it overlaps, since the alert never stopped: see namesake.go.
 func (l spellLine) admit(page *rulestate.Page, taken bool) bool {
 	holdsUp := func(earlier *rulestate.Page) bool {
-		return page.EndsAt != 0 || page.Rule == earlier.Rule || page.StartsAt > earlier.EndsAt || earlier.Listed
+		return page.EndsAt != 0 || page.Rule == earlier.Rule || cmp.Or(page.TakesOverAt, page.StartsAt) > earlier.EndsAt || earlier.Listed
 	}
 	admitted := taken || !slices.ContainsFunc(l[string(page.Labels)], holdsUp)
 	if page.EndsAt != 0 {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -59,6 +61,10 @@ func (r *read) noteRejection(t *scan.Task) {
 	// A host's tags may give a series other labels than it was sent with.
 	if found != nil && len(found.Scope) > 0 && r.tenant.TagKeys.Len() == 0 {
 		found = rejections.Affecting(metric, max(t.MinT, oldest), t.MaxT, regex.CompileSmall(t.Matchers)...)
+	}
+	if found == nil && r.cfg.Recorded != nil {
+		reach := sync.OnceValue(func() time.Duration { return r.cfg.Recorded(r.id)[metric] })
+		found = rejections.AffectingRecords(metric, max(t.MinT, oldest), t.MaxT, reach)
 	}
 	if found != nil {
 		r.coverage.Rejection = found

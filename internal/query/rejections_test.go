@@ -26,3 +26,18 @@ func TestAPatternOnABudgetsLabelIsWarnedIfItMatchesTheFullValue(t *testing.T) {
 		}
 	})
 }
+
+func TestARecordWhoseRangeReachesBackIntoARejectionIsWarnedOf(t *testing.T) {
+	simulateHeld(t, func(*tenant.Settings) {}, func(w heldWorld) {
+		over := time.Now().Add(-2 * time.Hour).UnixMilli()
+		w.AddTenant("a", func(*tenant.Settings) {}).Rejections = tenant.Rejections{
+			{From: over - 1000, Until: over, Metrics: []string{"load"}, Recorded: []string{"daily", "hourly"}},
+		}
+		w.Reaches = map[string]time.Duration{"daily": 24 * time.Hour, "hourly": time.Hour, "unrelated": 24 * time.Hour}
+		for expr, isWarned := range map[string]bool{"daily": true, "hourly": false, "hourly offset 90m": true, "unrelated": false, "load": false} {
+			a, err := w.Nodes[0].Instant(w.Context(), "a", expr, time.Now(), query.Options{})
+			require.NoError(w, err, expr)
+			require.Equal(w, isWarned, a.Rejection != nil, expr)
+		}
+	})
+}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// moveTakes is how long after a rule was taken out of a group it may yet be put into another by the same command.
-	moveTakes = 3 * time.Second
+	moveTakes = time.Second
 	// longestHeirWait bounds how long an heir's group waits for the last window of the old place, which may be stuck.
 	longestHeirWait = 30 * time.Second
 	maxAlertRosters = 4096
@@ -104,9 +104,10 @@ func (s *step) oldPlace(ctx context.Context, r rules.AlertRule, window int64) (l
 	return last, pagesEnd, s.awaitOldPlace(ctx, from, r, last)
 }
 
-// awaitOldPlace fails for some time while a rule has yet to finish its last window in the group that it has left.
+// awaitOldPlace fails for some time while a rule has yet to finish its last window in the group that it has left,
+// unless that has no leader.
 func (s *step) awaitOldPlace(ctx context.Context, from *catalog.RuleGroup, r rules.AlertRule, last int64) error {
-	if s.gather(ctx, []*catalog.RuleGroup{from}, false)[from.Created].laneOf(r).Next > last {
+	if p := s.gather(ctx, []*catalog.RuleGroup{from}, false)[from.Created]; p.laneOf(r).Next > last || !p.Leading {
 		return nil
 	}
 	if s.work.heirWaitsUntil == 0 {

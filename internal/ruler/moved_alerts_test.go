@@ -22,7 +22,7 @@ func TestAnAlertLastsThroughAMoveOfItsRule(t *testing.T) {
 		"to a running group": func(w *world) { w.load(group("other", full), 1); w.load(group("old", fuller), 0) },
 		"out before in": func(w *world) {
 			w.load(group("old", fuller), 0)
-			time.Sleep(time.Second)
+			time.Sleep(700 * time.Millisecond)
 			w.load(group("other", full), 1)
 		},
 		"twice": func(w *world) {

@@ -85,7 +85,7 @@ func TestARepeatedResolutionSparesTheAlertOfARuleThatHasMoved(t *testing.T) {
 		w.runTo(400)
 		w.elect(0, 2, false)
 		w.runTo(410)
-		w.load(`{name: new, `+highLoad, 1)
+		w.load(`{name: new, `+strings.Replace(highLoad, "5", "6", 1), 1) // An equal rule would leave nothing to resolve.
 		w.delete("old")
 		require.Regexp(t, `resolved.*\n.*fires from 41\ds\n$`, w.runTo(440))
 		assert.Empty(t, w.runTo(1400))

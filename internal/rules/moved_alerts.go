@@ -67,10 +67,10 @@ func (w *Window) inheritStarts(ctx context.Context, store Store, r *Rule, before
 		key := string(model.FromPrometheus(labels.NewBuilder(s.Metric).Del(model.MetricName).Labels()))
 		if a, lasts := breaches[key]; lasts {
 			a.ActiveAt = min(a.ActiveAt, 1000*int64(s.F))
-			// A page takes over one that it overlaps. It starts no earlier than that needs, since a page that has to wait for its
-			// destination is shown for as long as it has fired, and each move would repeat the whole spell.
-			if firedAt := a.ActiveAt + r.For.Milliseconds(); firedAt <= last {
-				a.FiredAt = max(firedAt, pagesEnd)
+			// The page starts only now. One that has to wait for its destination is shown for as long as it has fired, so
+			// each move would otherwise repeat the whole spell.
+			if firedAt := a.ActiveAt + r.For.Milliseconds(); firedAt <= last && w.LooksAgain {
+				a.TakesOverAt = max(firedAt, pagesEnd)
 			}
 			breaches[key] = a
 		}

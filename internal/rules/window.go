@@ -89,7 +89,7 @@ type Inputs struct {
 	Lags       []Lag
 	Beginnings *Beginnings
 	Unstarted  *Unstarted
-	// LooksAgain says that the log may note the windows in which an alerting rule fails. See look.go.
+	// LooksAgain says that the log may note the windows in which an alerting rule fails (see look.go), and that a page takes over.
 	LooksAgain bool
 	OldPlace   OldPlace
 }

@@ -38,7 +38,7 @@ func (c ruleCatalog) PutRuleGroup(ctx context.Context, g catalog.RuleGroup, ifMa
 	if err := c.records.BeforeEdit(ctx, g.Tenant, g.Namespace, g.Name, &g); err != nil {
 		return err
 	}
-	if err := serieslimit.BeforeSaving(ctx, c.Catalog, &g); err != nil {
+	if err := serieslimit.BeforeSaving(ctx, c.Catalog, &g, c.records.Reaches); err != nil {
 		return err
 	}
 	return c.Catalog.PutRuleGroup(ctx, g, ifMatch)

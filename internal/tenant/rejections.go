@@ -161,6 +161,17 @@ func (all Rejections) Latest(causes Causes, at int64) *Rejection {
 	return nil
 }
 
+// AffectingRecords returns the latest on which a metric's records between two times may rest, or nil. reach says how far back its
+// rules read, and is called only if that matters.
+func (all Rejections) AffectingRecords(metric string, minT, maxT int64, reach func() time.Duration) *Rejection {
+	for i, r := range slices.Backward(all) {
+		if metric != "" && (r.OfAnyMetric() || slices.Contains(r.Recorded, metric)) && r.overlaps(minT-reach().Milliseconds(), maxT) {
+			return &all[i]
+		}
+	}
+	return nil
+}
+
 // Affecting returns the latest that could have changed a metric between two times, or nil. An empty name is any metric.
 // The matchers, which are optional, are those of the selector that reads it. They must be compiled.
 func (all Rejections) Affecting(metric string, minT, maxT int64, matchers ...*labels.Matcher) *Rejection {

@@ -57,7 +57,21 @@ func (r *Replay) evaluateOver(ctx context.Context, rec Member, g grid, interval 
 	if slices.ContainsFunc(warnings, isShort) {
 		return nil, errExpired
 	}
+	if i := slices.IndexFunc(warnings, isOfRejection); i >= 0 && err == nil {
+		err = r.checkWarned(ctx, rec, g, warnings[i])
+	}
 	return all, err
+}
+
+func isOfRejection(warning string) bool { return strings.HasPrefix(warning, "rejected:") }
+
+// checkWarned fails unless answers that read a rule's records will warn of a rejection, as the rule's own answer has.
+func (r *Replay) checkWarned(ctx context.Context, rec Member, g grid, warning string) error {
+	_, warnings, err := r.ask(ctx, fmt.Sprintf("count({__name__=%q})", rec.Rule.Name), g, nil)
+	if err != nil || slices.ContainsFunc(warnings, isOfRejection) {
+		return err
+	}
+	return fmt.Errorf("rule %s may give too little, and its records would not say so; replay the times before and after this apart: %s", rec.Rule.Name, warning)
 }
 
 // ask makes one query, with more of the API's parameters.

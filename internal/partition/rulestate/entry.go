@@ -202,7 +202,7 @@ func gapFromProto(m *rulestatepb.Gap) Gap {
 func (a Alert) toProto() *rulestatepb.Alert {
 	return &rulestatepb.Alert{
 		Labels: a.Labels, Annotations: a.Annotations, Value: a.Value,
-		ActiveAt: a.ActiveAt, FiredAt: a.FiredAt, KeptSince: a.KeptSince, Hole: a.Hole.toProto(),
+		ActiveAt: a.ActiveAt, FiredAt: a.FiredAt, KeptSince: a.KeptSince, Hole: a.Hole.toProto(), TakesOverAt: a.TakesOverAt,
 	}
 }
 
@@ -210,6 +210,7 @@ func (d *decoder) alert(m *rulestatepb.Alert) Alert {
 	return Alert{
 		Labels: d.labels(m.GetLabels()), Annotations: d.labels(m.GetAnnotations()), Value: m.GetValue(),
 		ActiveAt: m.GetActiveAt(), FiredAt: m.GetFiredAt(), KeptSince: m.GetKeptSince(), Hole: holeFromProto(m.GetHole()),
+TakesOverAt: m.GetTakesOverAt(),
 	}
 }
 

@@ -15,6 +15,8 @@ type Page struct {
 	Rule                RuleID
 	Labels, Annotations model.Labels
 	StartsAt            int64
+	// TakesOverAt is 0, unless the alert was firing when its rule moved here. The pages that it had ended no earlier than this.
+	TakesOverAt int64
 	// EndsAt is 0 while the alert fires, and later than StartsAt afterwards.
 	EndsAt     int64
 	Deliveries []Delivery
@@ -133,7 +135,7 @@ func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
 }
 
 func (o *outbox) open(g *Group, rule RuleKey, a Alert) uint64 {
-	p := Page{Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt, Hole: a.Hole}
+	p := Page{Rule: RuleID{g.GroupID(), rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt, Hole: a.Hole, TakesOverAt: a.TakesOverAt}
 	if g.DoubtedUntil != 0 && a.ActiveAt <= g.DoubtedUntil {
 		p.DoubtedUntil, p.Held = g.DoubtedUntil, true
 	}

@@ -160,7 +160,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 	return &rulestatepb.Page{
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
 		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
-		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed,
+		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed, TakesOverAt: p.TakesOverAt,
 		Hole: p.Hole.toProto(), Report: p.report, Awaits: p.awaits,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved, Checked: d.Checked}
@@ -172,7 +172,7 @@ func (d *decoder) page(m *rulestatepb.Page) *Page {
 	return &Page{
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
 		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
-		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed,
+		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed, TakesOverAt: m.TakesOverAt,
 		Hole: holeFromProto(m.Hole), report: m.Report, awaits: m.Awaits,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery {
 			return Delivery{To: m.To, At: m.At, Resolved: m.Resolved, Checked: m.Checked}

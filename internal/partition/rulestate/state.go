@@ -136,6 +136,8 @@ type Alert struct {
 	KeptSince int64
 	// Hole is zero unless it holds the alert's page.
 	Hole Hole
+	// TakesOverAt is for the page that it opens.
+	TakesOverAt int64
 
 	page uint64
 }

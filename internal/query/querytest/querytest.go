@@ -54,8 +54,10 @@ type Config struct {
 // Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.
 type Cluster struct {
 	Nodes []*Node
-	t     testing.TB
-	cfg   Config
+	// Reaches are those of every tenant's recorded metrics. Set them while no query runs.
+	Reaches map[string]time.Duration
+	t       testing.TB
+	cfg     Config
 
 	mu          sync.Mutex
 	changed     chan struct{}
@@ -96,6 +98,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 			Clock: nodeClock, Scheduler: scheduler.New(nodeClock, scheduler.Idle(3), memory.Writes.Size), Memory: memory,
 			ClusterVersion: func() release.Version { return cmp.Or(cfg.Version, release.Supported().Newest) },
 			Network:        link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store,
+			Recorded: func(string) map[string]time.Duration { return c.Reaches },
 			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok

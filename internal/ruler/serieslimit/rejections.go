@@ -99,15 +99,23 @@ func withRecorded(r tenant.Rejection, groups []*catalog.RuleGroup) tenant.Reject
 	return r.Union(wider)
 }
 
-// BeforeSaving extends the rejections that last to what a group is about to record, or its records would hide them.
-func BeforeSaving(ctx context.Context, c Catalog, group *catalog.RuleGroup) error {
+// BeforeSaving extends the rejections that a group can read to what it is about to record, or its records would hide them.
+// reaches returns rules.Reaches of a tenant's groups so far.
+func BeforeSaving(ctx context.Context, c Catalog, group *catalog.RuleGroup, reaches func(tenant string) map[string]time.Duration) error {
 	t, ok := c.Tenant(group.Tenant)
-	if !ok {
+	if !ok || len(t.Rejections) == 0 {
 		return nil
+	}
+	oldestRead := group.UpdatedAt - lease
+	if g, err := rules.Parse(group.YAML.Bytes()); err == nil {
+		all := rules.Reaches([]rules.Sources{g.Sources()}, reaches(t.ID))
+		for _, metric := range g.Flow().RecordedMetrics() {
+			oldestRead = min(oldestRead, group.UpdatedAt-all[metric].Milliseconds())
+		}
 	}
 	for i, r := range t.Rejections {
 		isSame := func(later tenant.Rejection) bool { return later.Covers(r) }
-		if r.OfAnyMetric() || r.Until < group.UpdatedAt-lease || slices.ContainsFunc(t.Rejections[i+1:], isSame) {
+		if r.OfAnyMetric() || r.Until < oldestRead || slices.ContainsFunc(t.Rejections[i+1:], isSame) {
 			continue
 		}
 		if wider := withRecorded(r, append(slices.Clip(c.RuleGroups(t.ID)), group)); !slices.Equal(wider.Recorded, r.Recorded) || wider.OfAnyMetric() {

@@ -1254,7 +1254,9 @@ type Alert struct {
 	// The alert's open page. Only a snapshot has it.
 	Page uint64 `protobuf:"varint,7,opt,name=page,proto3" json:"page,omitempty"`
 	// From cluster version 9.
-	Hole          *Hole `protobuf:"bytes,24,opt,name=hole,proto3" json:"hole,omitempty"`
+	Hole *Hole `protobuf:"bytes,24,opt,name=hole,proto3" json:"hole,omitempty"`
+	// From cluster version 12.
+	TakesOverAt   int64 `protobuf:"varint,50,opt,name=takes_over_at,json=takesOverAt,proto3" json:"takes_over_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1345,13 @@ func (x *Alert) GetHole() *Hole {
 		return x.Hole
 	}
 	return nil
+}
+
+func (x *Alert) GetTakesOverAt() int64 {
+	if x != nil {
+		return x.TakesOverAt
+	}
+	return 0
 }
 
 // A Hole holds the page of an alert that may fire for points which are missing through Tidemark's fault.
@@ -3387,7 +3396,9 @@ type Page struct {
 	Report       uint64 `protobuf:"varint,28,opt,name=report,proto3" json:"report,omitempty"`
 	Awaits       uint32 `protobuf:"varint,29,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	// From cluster version 10: external is left out, and is that of the page before it in the snapshot.
-	SameExternal  bool `protobuf:"varint,40,opt,name=same_external,json=sameExternal,proto3" json:"same_external,omitempty"`
+	SameExternal bool `protobuf:"varint,40,opt,name=same_external,json=sameExternal,proto3" json:"same_external,omitempty"`
+	// From cluster version 12.
+	TakesOverAt   int64 `protobuf:"varint,50,opt,name=takes_over_at,json=takesOverAt,proto3" json:"takes_over_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3553,6 +3564,13 @@ func (x *Page) GetSameExternal() bool {
 		return x.SameExternal
 	}
 	return false
+}
+
+func (x *Page) GetTakesOverAt() int64 {
+	if x != nil {
+		return x.TakesOverAt
+	}
+	return 0
 }
 
 type Delivery struct {
@@ -3722,7 +3740,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aearlier\x18\a \x03(\v2\x17.tidemark.rulestate.GapR\aearlier\x12\x16\n" +
 	"\x06failed\x18\b \x01(\x03R\x06failed\x12\x16\n" +
 	"\x06metric\x18\t \x01(\fR\x06metric\x12\x16\n" +
-	"\x06result\x18\f \x01(\x03R\x06result\"\xf0\x01\n" +
+	"\x06result\x18\f \x01(\x03R\x06result\"\x94\x02\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12\x14\n" +
@@ -3732,7 +3750,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"kept_since\x18\x06 \x01(\x03R\tkeptSince\x12\x12\n" +
 	"\x04page\x18\a \x01(\x04R\x04page\x12,\n" +
-	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\"2\n" +
+	"\x04hole\x18\x18 \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\x12\"\n" +
+	"\rtakes_over_at\x182 \x01(\x03R\vtakesOverAt\"2\n" +
 	"\x04Hole\x12\x14\n" +
 	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\rR\x05cause\"g\n" +
@@ -3897,7 +3916,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"definition\x12\x1d\n" +
 	"\n" +
 	"defined_at\x183 \x01(\x03R\tdefinedAt\x124\n" +
-	"\bunjudged\x184 \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\"\xaa\x04\n" +
+	"\bunjudged\x184 \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\"\xce\x04\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3920,7 +3939,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04hole\x18\x1b \x01(\v2\x18.tidemark.rulestate.HoleR\x04hole\x12\x16\n" +
 	"\x06report\x18\x1c \x01(\x04R\x06report\x12\x16\n" +
 	"\x06awaits\x18\x1d \x01(\rR\x06awaits\x12#\n" +
-	"\rsame_external\x18( \x01(\bR\fsameExternal\"`\n" +
+	"\rsame_external\x18( \x01(\bR\fsameExternal\x12\"\n" +
+	"\rtakes_over_at\x182 \x01(\x03R\vtakesOverAt\"`\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
