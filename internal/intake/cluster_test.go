@@ -220,7 +220,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Metrics: n.metrics,
 		Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, NoteRejected: c.noteRejected, Containment: n.containment,
-		CatchUp: n.catchUp,
+		CatchUp: n.catchUp, Stored: storedReader{cluster: c},
 	})
 	n.time = heartbeat.NewNodeTime(&c.clock)
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
@@ -454,7 +454,7 @@ func (c *cluster) stored(id string) map[string][]float64 {
 	t, _ := c.Tenant(id)
 	values := map[string][]float64{}
 	for _, p := range t.Layout.Partitions() {
-		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []model.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2})
+		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []model.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2}, budget.Unlimited{})
 		require.NoError(c.t, err)
 		for i := range set.Len() {
 			var samples shard.Samples

@@ -24,6 +24,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Cut, if set, reports whether a fault keeps this copy from the catalog's replicas.
 	Cut func() bool
+	// MayMakeTenant, if set, is budget.Budget's.
+	MayMakeTenant func(tenants int) error
 }
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.
@@ -50,6 +52,7 @@ type Catalog struct {
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.
 	fetching chan struct{}
+	patience Patience
 	// changing is held by the one call of sendChange whose reply has changes.
 	changing    sync.Mutex
 	reshardings singleflight.Group
@@ -149,6 +152,9 @@ func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
 	}
 	return t, t != nil
 }
+
+// TenantCount is how many tenants there are.
+func (c *Catalog) TenantCount() int { return read(c, func(s *state) int { return len(s.tenants) }) }
 
 // Tenants returns all tenants, sorted by ID, each with the layout that the catalog's log gives it.
 func (c *Catalog) Tenants() []*tenant.Tenant {
