@@ -20,7 +20,7 @@ Holding only changes fails because a pending alert stays pending on an outdated 
 
 - **Gaps first.** A result counts only if it was read after its gaps. So a window asks for the gaps of all its recorders and standing alerts in one batch, and then reads its results. Only a new alert reads twice. One scan for both was not built: it needs a new request, and a second way until the upgrade is finalized.
 - **`max(x) > 0.9` beside a dead host** pages at once. An early pass asks for the series without a gap, by an outlook in which any sender has failed, and pages if those alone breach.
-- **A series with one sample** has no step. Waiting for its second from the first window on would delay every job that is scraped each minute and has new pods. So the first window goes by that sample, and an aggregate takes the step to be a minute. That is a guess, and the one that is left here.
+- **A series with one sample** has no step. Waiting for its second from the first window on would delay every job that is scraped each minute and has new pods. So the first window goes by that sample, and an aggregate [borrows the step](bugs/g207-a-new-pods-only-sample-pages-and-is-recorded.md) of the selector's other series.
 - **A resharding** makes each old part of a series look silent, which would have held every alert for 90 s. The node with the new part lists its first sample, and the ruler joins the two.
 - **Shared deltas** do not wait for ever, as the design had it. They are regular and punctual, and would all have paged 90 s later.
 
@@ -61,5 +61,5 @@ Those alerts all fire. A rule without a result costs what it did.
 
 - After 105 s a late host still looks dead, and pages ([E511](bugs/e511-a-host-that-is-late-for-longer-than.md)). A gap does not yet age from its series' last late write.
 - A breach is not made up for a rule whose own definition has been edited since, nor for an alert on records after a gap of over 105 s.
-- One gap still delays some alerts about other series ([G201](bugs/g201-one-ended-pod-delays-punctual-services-pages.md)). A point that is much earlier than its step says ([G200](bugs/g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)), or a new series' second ([G207](bugs/g207-a-new-pods-only-sample-pages-and-is-recorded.md)), is not awaited.
+- One gap still delays two kinds of alert about other series, despite [feeds](feeds.md). A point that is much earlier than its step says is not awaited ([G200](bugs/g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)).
 - The audit's own limits: [E518](bugs/e518-a-short-record-can-still-page.md).

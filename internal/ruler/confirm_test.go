@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -151,6 +152,14 @@ func TestAnAlertThatWaitsForConfirmationDelaysNoOther(t *testing.T) {
 
 func TestAGapDelaysNoOtherAlertOnAChainOfRecords(t *testing.T) {
 	pagesBesideAGap(t, "of a chain", `{record: sums, expr: 'sum_over_time(load[10s])'}, {record: chain, expr: 'max by (host) (sums)'}, {alert: Slow, expr: 'chain < 20'}`)
+}
+
+func TestAGapDelaysNoOtherAlertOnAlertsOrOnALaterRecorder(t *testing.T) {
+	if knownbug.Open(t, "G201", `Expect "" to match`) {
+		return
+	}
+	pagesBesideAGap(t, "of a later recorder", `{alert: Slow, expr: 'sums < 20'}, {record: sums, expr: 'sum_over_time(load[10s])'}`)
+	pagesBesideAGap(t, "of ALERTS", `{alert: Low, expr: 'sum_over_time(load[10s]) < 20', for: 1h}, {alert: Slow, expr: 'count by (host) (ALERTS{alertname="Low"})'}`)
 }
 
 func TestAGapDelaysNoOtherAlertOfAGroupWithALimit(t *testing.T) {

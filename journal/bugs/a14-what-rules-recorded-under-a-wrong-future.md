@@ -2,21 +2,11 @@
 
 Area: Rules and the pager
 
-Harm: Wrong answers
-
-Cause: Wrong clocks
-
-**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
-
-## Known issue
-
-If a tenant's senders share a wrong future date, what its rules record then stays in place of the true values, as in Prometheus. The time between is never evaluated. The same goes for a tenant whose senders are new or silent then.
-
-## What is fixed, and what is left
+## What came before
 
 [Each source now confirms a leap](../each-source-confirms-a-leap.md), so no rule records beyond the time of a sender that has the true date. `TestAllClocksAhead` shows that with the real ruler.
-What is left has a twin. The nodes and all of a tenant's senders go an hour ahead, and later back: either the first step was wrong, and the records between should go, or the second is, and they are true.
-The marked test moves the watermark itself, as such senders would.
+What was left has a twin. The nodes and all of a tenant's senders go an hour ahead, and later back: either the first step was wrong, and the records between should go, or the second is, and they are true.
+The test moves the watermark itself, as such senders would.
 
 ## How it showed
 
@@ -25,8 +15,6 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 The reviewer's opinion: Fixable: delete the rules' future points at the correction.
 
 ## What has been tried
-
-`TestWhatWasRecordedUnderAFutureDateGivesWayToTheTrueValues` shows it, and is marked.
 
 It has become rarer, since the watermark [no longer follows a date that the senders contradict](../who-votes-on-the-date.md). It now takes senders that share the wrong date, or what is left of [A33](a33-a-cluster-that-starts-with-its-clocks.md).
 
@@ -40,8 +28,13 @@ Prometheus keeps what has the later date as well. A real Prometheus 3.16.0 took 
 
 An operator who knows which date was wrong can delete those records and replay the rules.
 
-## A way to fix it
+## The fix
 
-An outside review of f5a61808 overturned that verdict. What follows is not built.
+An outside review of f5a61808 overturned that verdict: the records need not be replaced, only marked. A lane that is set back has the catalog mark its records from then up to its last window, as it does short records. Answers that read them are incomplete, and an alert on them goes by what their rules give now.
 
-The span could be evaluated again when the clock passes it once more, and a rule's new value could replace its own. Records would then agree with the stored samples in both histories, but that needs a new kind of log entry. The cheaper way is to mark the answers that read records from a span that was rewound. It costs nothing in good health, and should come first.
+A lane that is set back by over 15 minutes, and may return, marks only the minutes that it does repeat. Otherwise a clock that was a year behind for a moment would mark a year of true records.
+If it is the earlier date that is wrong, true records are marked, until an administrator sets `loss_accepted_until`. The marks need cluster version 12.
+
+## The test
+
+`TestWhatWasRecordedUnderAFutureDateIsMarked` compares with the run without the wrong date. It [replaces](../changed-tests/moved-rules-averages-and-wrong-dates.md) the marked test.

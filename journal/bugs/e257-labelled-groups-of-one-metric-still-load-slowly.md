@@ -2,12 +2,6 @@
 
 Area: Tenants, strangers and overload
 
-**This bug is open.**
-
-## Known issue
-
-Groups that record one metric load ever more slowly, even with the labels that should cure that. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,6 +19,12 @@ A post takes 9 ms of processor time at 100 groups, 87 ms at 400, and 355 ms at 8
 
 Fairly sure, from a profile: 62% of the node's time was in `rules.(*cycles).of`, nearly all in `Graph.findDependencies`. A third of that was under `rulesapi.checkBesideOthers` and `Group.CheckReadsAhead`, for the post itself. The cost of a post grows with the square of the groups, so it seems that each post works out every group's dependencies anew, among all recorders of the metric's name.
 
-## The same mistake elsewhere
+## The fix
 
-T377's real cycles have the same cost. Index recorders by their fixed labels, keep the graph between edits, and skip `CheckReadsAhead` unless some rule reads ahead.
+A post works out its circle of groups only if some rule of the tenant reads ahead, which the texts of most groups rule out without being parsed. The ruler's graph files the recorders of a shared metric by each label that most of them fix.
+
+A post still reads the summary of each other group, so its cost grows in proportion to them. If a rule does read ahead, it is as slow as before.
+
+## The tests
+
+`TestSavingAGroupTakesWorkInProportionToThoseThatShareItsMetric` and `TestAReaderOfASharedMetricTriesOnlyTheRecordersOfItsLabel`.

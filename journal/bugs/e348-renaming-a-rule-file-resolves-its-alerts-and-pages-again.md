@@ -2,16 +2,6 @@
 
 Area: Rules and the pager
 
-Harm: False pages
-
-Cause: Delivery of pages
-
-**This bug is open.**
-
-## Known issue
-
-Renaming a rule file resolves its firing alerts, and then pages for them again.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -35,15 +25,24 @@ The script has a `group_interval` of 2 s. With 5 minutes, a flush meets the gap 
 
 State is kept by group. `apply` sends a creation and a deletion, though `stockOfRules` (internal/cli/apply_prune.go) sees the move. The deletion resolves at once (R7), before the successor's first window, so internal/notify/namesake.go finds no namesake. Sure of the steps.
 
-## The same mistake elsewhere
+## The fix
 
-Hand a rule's state to an equal rule that appears in the same tenant. Among namesakes in one group, match by expression before position.
+A rule with the same name, labels and expression in another place is the *heir* of one that has gone.
 
-## A fix that was undone
+- The heir's first window takes its alerts' starts from the `ALERTS_FOR_STATE` of the old place's last window, so pending alerts keep theirs too. It waits up to 30 s for that window to be written.
+- The old pages are not resolved until the heir has had a window. Its page then takes them over, as a twin's does. The catalog keeps the old revision until then.
+- A rule that is taken out of a group that stays has its resolutions kept for a second, in case the same command puts it into another.
 
-In 490ac521, an equal rule's first window took its alerts' starts from the old place's `ALERTS_FOR_STATE`, and the old pages were not resolved until the heir had had a window. That passed the outside test.
-But `TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager` then still had old spells paging and resolving 700 s after its last fault. The cause was not found, so the fix was taken out.
+A rule that was gone for longer than its two intervals and the lateness begins anew.
 
-## The test
+## What was tried
 
-`TestAnAlertLastsThroughAMoveOfItsRule` is an expected failure.
+In 490ac521 the heir's page began when the alert had first fired. `TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager` then had old spells paging 700 s after its last fault, and the fix was taken out with the cause unknown.
+The cause: a page that has waited for its Alertmanager is shown for as long as it has fired, so each move repeated the whole spell.
+
+Starting the page with the heir's first window passed that test. But in one partition the page then queued behind the old one, which it did not overlap, and the alert was resolved after all. Starting it just early enough to overlap added 25 to 95 s to each move, and failed that test again.
+So the page starts with the first window, and has a time of its own from which it takes over. That field needs cluster version 12. Until then a move within one partition still resolves.
+
+## The tests
+
+`TestAnAlertLastsThroughAMoveOfItsRule` and `TestAPendingAlertKeepsItsStartThroughAMoveOfItsRule`.

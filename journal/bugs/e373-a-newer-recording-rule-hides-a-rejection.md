@@ -2,16 +2,6 @@
 
 Area: Queries, the UI and the commands
 
-Harm: Wrong answers
-
-Cause: Unmarked answers
-
-**This bug is open.**
-
-## Known issue
-
-Records that `rules replay --record` makes over the time of a rejection have no `rejected:` warning. Nor do later records of a rule whose range reaches back into it. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -33,6 +23,12 @@ Sure. `Register.widen` (ruler/serieslimit/rejections.go) works out `Rejection.Re
 
 `rules replay --record` over the time of a rejection also leaves records without the warning (seen once). By the code, so do a rule that is edited to read the metric, a rule with a long range that is saved after the rejection, and the other causes, `conflicting_senders` and repeated deltas. Extend `Recorded` of every kept rejection when a group is saved or replayed.
 
-## What has been fixed
+## The fix
 
-Saving a group first extends each rejection that still lasts to what the tenant's groups will then record (`TestARecorderThatIsSavedDuringARejectionDoesNotHideIt`). The first script passes. A replay and a long range are left.
+- Saving a group first extends each rejection that its rules can read, by their ranges and offsets, to what the tenant's groups will then record.
+- A read of a recorded metric is warned for as long after a rejection as its rules reach back.
+- `rules replay --record` stops at a time whose answer has the warning, unless a read of the record will have it too. Extending old rejections for a replay was not built: a tenant keeps eight, and each extension would merge two others.
+
+## The tests
+
+`TestARecorderThatIsSavedDuringARejectionDoesNotHideIt`, `TestARecorderThatIsSavedAfterARejectionDoesNotHideIt`, `TestARecordWhoseRangeReachesBackIntoARejectionIsWarnedOf` and `TestAReplayRecordsNothingThatWouldHideARejection`.

@@ -2,12 +2,6 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-If a node and the bucket fail together, a long rule delays the pages of its whole group. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -25,6 +19,12 @@ In four or five of the 15 tenants, the page takes at least 75 s, and comes only 
 
 Likely, by reading. The group's new leader has no cached block. `isDamaged` in internal/query/read.go wants the word of every replica, the dead one too, so the long query takes `unservedLimit`, 10 s. Only a regular window splits a group, and those are held. So the early pass includes that query, and `planNextPass` in internal/ruler/early.go rests 20 times as long as the pass took.
 
-## The same mistake elsewhere
+## The fix
 
-A lost block should do the same, and a longer hold should delay pages for 200 s or more. Count only living replicas in `isDamaged`, and leave waiting out of a pass's cost.
+A rule that reads over an hour back, and whose early query has found a partition unreadable, is left out of its lane's early passes for three minutes (`internal/ruler/out_of_reach.go`). The pass that found it earns no rest.
+
+That pass still waits for the rule twice, for 20 s in all, and so does one in each three minutes of a longer hold. `isDamaged` is unchanged: a replica that is only paused may yet have the block.
+
+## The test
+
+`TestAnAlertPagesOnTimeInAHoldThoughAnotherOfItsGroupWaitsForABlock`.

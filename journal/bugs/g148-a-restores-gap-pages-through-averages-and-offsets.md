@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Gaps and waits in rules
-
-**A part of this bug is open.**
-
-## Known issue
-
-The gap of a restore can page through an average or an offset in a recording rule that the alert reads. So can the gap of a recovery, or an SDK's, through any average, quantile or offset. No test shows it yet.
-
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -36,8 +26,10 @@ Fairly sure. The hold goes by the effects in `internal/rules/lack.go`, where "wh
 
 ## The fix
 
-For the gap of a restore, a selector of the alert counts if it has an offset, or is under any function of a range that is not known to move one way. The gaps of a recovery and of an SDK still go by `lack.go` alone.
+A selector counts if it has an offset, or is under any function of a range that is not known to move one way (`internal/rules/any_direction.go`). That goes through recording rules, and holds for the gaps of a restore, a recovery and an SDK alike.
 
-## The test
+It costs this: a true breach of an average that begins while its range has an SDK's gap is reported, and pages only once the gap has left the range, as one of a count does.
 
-`TestAnAverageOrAnOffsetThatReadsTheGapOfARestoreDoesNotPage`.
+## The tests
+
+`TestAnAverageOrAnOffsetThatReadsTheGapOfARestoreDoesNotPage` and `TestAnAverageOrAnOffsetThatReadsTheGapOfAnSDKOrARecoveryDoesNotPage`.

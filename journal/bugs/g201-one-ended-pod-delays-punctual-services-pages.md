@@ -6,11 +6,11 @@ Harm: Lost pages
 
 Cause: Senders that fail unseen
 
-**This bug is open.**
+**A part of this bug is open.**
 
 ## Known issue
 
-While one series has a gap that waits for confirmation, some alerts about other series page up to 90 s later: those on a record of a record, on `ALERTS`, and many on an aggregate or a ratio of records.
+While one series has a gap that waits for confirmation, two kinds of alert about other series page up to 90 s later: those on `ALERTS`, and those on a record that their own group makes only after them. So do alerts on aggregates of records, for an interval after an edit of their groups.
 
 ## How it showed
 
@@ -44,13 +44,15 @@ Not looked for.
 ## The fix, in part
 
 - A group with a `limit` has early passes while it waits for confirmation, up to the watermark. They stop if a result is over the limit.
-- The fix of [G206](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md) would have added every aggregate of the same group's records to the list. Such an alert now awaits only those gaps of its recorders that can reach it (`internal/rules/confirm_feeds.go`).
+- A recorder that waits [says what it has kept back](../feeds.md). Its readers in any group await only that, and only if their matchers can select it. A recorder that reads records writes ahead in the same way.
 
-The outside test still shows 89 s for the chain, and since G206's fix also for `sum(service:load{service="a"})` and for a ratio with a record that its group makes later. By reading, the first is because a recorder's gaps are not narrowed by the reader's matchers, and the second because that recorder writes nothing ahead.
+The outside test now gives 18 to 21 s for ten of its eleven alerts, the chain among them. `RatioOfRecords` still takes 89 s, and with `MODE=firing` the alert on `ALERTS` should too.
 
-The same was written for chains, and taken out again. A recorder that reads another may not write ahead at all, since it could not be finished after an edit (`outlastEdits`). That must change first.
-For a reader in another group, the recorder's lane would have to tell it which outputs it has kept back.
+## What is left
 
-## The test
+A recorder that comes after its reader may not write ahead, since the reader must see the value of the window before. Reading that selector with an offset of 1 ms would allow it, but changes what a range holds.
+Early passes write no `ALERTS`, so there is nothing for their readers to go by.
 
-`TestAGapDelaysNoOtherAlertOfAGroupWithALimit` and `TestAnAlertThatWaitsForConfirmationDelaysNoOther`. `TestAGapDelaysNoOtherAlertOnAChainOfRecords` is an expected failure.
+## The tests
+
+`TestAGapDelaysNoOtherServicesPageWhereverItsRecordersAre` generates chains and spreads them over groups. `TestAGapDelaysNoOtherAlertOfAGroupWithALimit` is for the limit. `TestAGapDelaysNoOtherAlertOnAlertsOrOnALaterRecorder` is an expected failure.

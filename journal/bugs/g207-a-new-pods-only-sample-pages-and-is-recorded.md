@@ -2,16 +2,6 @@
 
 Area: Late data
 
-Harm: False pages
-
-Cause: Senders that fail unseen
-
-**This bug is open.**
-
-## Known issue
-
-If a new series is cut off after its first sample, an aggregate goes by that sample for a minute, and may page or be recorded wrongly. No test shows it yet.
-
 ## How it showed
 
 An outside test of 566b0a45 found it.
@@ -28,14 +18,13 @@ The new pod's first sample is 9, as at a start. `avg(load) > 4` with `for: 30s` 
 Sure, and chosen on purpose. `missedIn` (internal/rules/gaps.go) takes an aggregated series with one point to have `commonStep`, a minute, so that new pods do not delay their job's pages. Any `for` under a minute passes in that time.
 The step of the selector's other series would serve that aim too. Otherwise the manual should name this exception.
 
-## The same mistake elsewhere
-
-Not looked for.
-
 ## The fix
 
-None yet. The nodes list only the series that have gaps, so the rule does not learn the others' step. The manual names the exception.
+A series with one sample borrows the step of the selector's quickest series of the same `job`, or else of any job (`internal/rules/first_points.go`). Only if there is none does an aggregate take a minute.
+
+That takes two more queries, in a window that finds such a series. A punctual pod with a step of up to the lateness has its second sample by then, so it causes none.
+If a job's series have different steps, a new one with a longer step delays its aggregates until its second sample.
 
 ## The test
 
-No test shows it yet.
+`TestANewPodsOnlyPointStandsInAnAggregateForNoLongerThanTheOthersStep` compares with the punctual run, and requires that a punctual new pod delays no page.

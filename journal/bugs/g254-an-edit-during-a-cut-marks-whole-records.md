@@ -2,23 +2,27 @@
 
 Area: Late data
 
-**This bug is open.**
-
-## Known issue
-
-If a recording rule or its group's interval is edited around a site's cut, its records can be marked as lacking late samples although they have them all. The mark lasts until `loss_accepted_until` is set.
-
 ## How it showed
 
 `TestRulesGiveWhatPrometheusDoesOnCompleteData` failed in four runs of four at 7c194b7b, with `incomplete: rules recorded r_typed from …`. In three of them we accepted the loss while the test waited, and every record then matched Prometheus's. f5a61808 has no such marks.
-That test now accepts the loss before it compares the records. `TestAnEditDuringACutMarksNoWholeRecords` is the same without that, and is marked as failing by chance.
 
 ## The cause
 
-A look cannot compare the windows from before an edit, since it lacks the former rule. It marks them if a write was later than recorders wait (`atRecords` in `internal/rules`).
+A look cannot compare the windows from before an edit, since it lacks the former rule. It marked them if a write was later than `confirm_seconds`.
 
-Here the site was awaited, so no write should have counted as late. Probably one partition's watermark had passed the backlog while the tenant's had not: each partition notes late writes by its own. That is by reading.
+Each partition notes late writes by its own watermark. A trace showed the site's backlog passed in one partition, while another held the tenant 11 s before the backlog's first point. So no window had been evaluated without those points.
 
-## What might fix it
+## The fix
 
-Have the lane note how far it had evaluated when it first saw each late write, and mark only the windows before that.
+A node follows its tenants' outlooks, so it knows how far the watermark had come before each late write. It marks nothing for a write whose oldest point is after that, or after the oldest gap that had been confirmed (`ruler/believed.go`).
+
+A recorder may have written ahead of the watermark, without the points of a host that nothing awaited. So a lane now compares the records of a changed or deleted recorder before the old revision gives way, while it still has the rule. That also marks the short records of a rule that is deleted, which nothing did before.
+
+The first try went only by the gaps that had been confirmed. The test still failed, since a gap does age while a source is merely silent.
+Keeping former rules in memory for the look was not built: a failover loses them, and the first and last windows of a revision are not known exactly.
+
+A mark is still made without a comparison where the rule is really gone: the points come after the edit and later than `confirm_seconds`, or the partition has had a new leader since they came.
+
+## The tests
+
+`TestRulesGiveWhatPrometheusDoesOnCompleteData` no longer accepts the loss. `TestAnEditDuringACutMarksNoWholeRecords` and `TestAnEditInAHoldMarksOnlyTheRecordsThatWereWrittenAheadWithoutLatePoints` run on fake time.

@@ -20,6 +20,9 @@ The ruler's fake engine no longer takes 20 s to count the series of a rule whose
 - `TestTheLastValueBeforeAGapStartsNoAlert` is stricter: no expression may page falsely, and each must page if the samples stay away.
 - The counts of queries allow more, which is the design's cost and no promise. They are exact.
 
+The old limit was looked at again, and cannot be restored. A host of the service is silent, and the others' sum is over 0. If it is dead, the page is true. If it is 60 s late with a negative value, the page is false. The two look alike for those 60 s, and no sample of the host says that it cannot be negative.
+The limit of 20 s still holds for that alert wherever no host of its service has a gap, and for `max` beside a dead host.
+
 A later second reader judged the last three rows, by reading.
 
 - `TestAValueInALabelLeavesRoomForSendersAndOtherAlerts` has the same checks, and is as strict about the limits. It no longer shows that they hold, or that the other alert fires, while gaps are confirmed, as they are by default.
