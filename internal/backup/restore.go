@@ -84,6 +84,8 @@ type restore struct {
 	done Restored
 	// baselines has, by tenant, the sums that the backup's catalog does not give.
 	baselines map[string]catalog.Sums
+	// interim has the baselines that saveSettingsBaseline has saved.
+	interim map[string]catalog.Baseline
 	// suspended has the tenants whose retention_rules wait for their rule groups.
 	suspended map[string]bool
 	// configured has the tenants whose settings may have been replaced.
@@ -100,6 +102,8 @@ type restore struct {
 	tooOld map[string]int64
 	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
 	recoveredAt map[string]int64
+	// sources has what the partitions show of each tenant's senders.
+	sources map[string]tenant.SourceState
 	// lacksPoints has the tenants of which a replica could not be sent whole.
 	lacksPoints map[string]bool
 }
@@ -205,10 +209,10 @@ func (r *restore) replayAll(ctx context.Context, partitions int, progress Progre
 }
 
 func (r *restore) plan() (err error) {
-	r.baselines = map[string]catalog.Sums{}
+	r.baselines, r.interim = map[string]catalog.Sums{}, map[string]catalog.Baseline{}
 	r.configured = map[string]bool{}
 	r.suspended = map[string]bool{}
-	r.reaches = map[string]reach{}
+	r.reaches, r.sources = map[string]reach{}, map[string]tenant.SourceState{}
 	r.points, r.tooOld = map[string]int64{}, map[string]int64{}
 	r.recoveredAt, r.lacksPoints = map[string]int64{}, map[string]bool{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
@@ -359,6 +363,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	a := r.Archives[p]
 	if r.Tenant != "" {
 		r.noteRecovery(users, a.RecoveredAt)
+		r.noteSource(r.Tenant, a.Source)
 		for _, name := range a.Lost {
 			r.noteLacking(users...)
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
@@ -392,6 +397,7 @@ func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users
 		if !r.isDue(t) {
 			continue
 		}
+		r.noteSource(t.ID, replica.sourceOf(t))
 		for _, b := range replica.lostOf(t) {
 			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",
 				t.ID, formatMillis(b.MinT), formatMillis(b.MaxT), b.Name, replica.partition)

@@ -27,6 +27,13 @@ type AdoptSenders struct {
 	// It follows their Await, if they have one.
 	Mark  []string `json:"mark,omitempty"`
 	NoGap bool     `json:"no_gap,omitempty"`
+	// Loading goes with Mark, and has those of its tenants that have yet to get the backup's points. Loaded has some that have got them.
+	Loading []string `json:"loading,omitempty"`
+	Loaded  []string `json:"loaded,omitempty"`
+	// MarkOthers, from cluster version 12, does the same for the names that the backup lacks. See Snapshot.Unrestored.
+	MarkOthers bool `json:"mark_others,omitempty"`
+	// Sources, from cluster version 12, has what the backup's partitions show of some tenants. It follows their Mark.
+	Sources map[string]tenant.SourceState `json:"sources,omitempty"`
 	// Revoked has IDs of tokens, which need not be known here.
 	Revoked []string `json:"revoked,omitempty"`
 	Tokens  []Token  `json:"tokens,omitempty"`
@@ -36,7 +43,19 @@ type AdoptSenders struct {
 	Open bool `json:"open,omitempty"`
 }
 
-func (s *state) adoptSenders(c AdoptSenders) {
+// NeedsV12 reports whether the change cannot be made before cluster version 12.
+func (c AdoptSenders) NeedsV12() bool {
+	return len(c.People)+len(c.Mark)+len(c.Loading)+len(c.Loaded)+len(c.Sources) > 0 || c.MarkOthers
+}
+
+// Unrestored says that a whole cluster was restored At some time, and may have made tenants after its backup Began. Until the default
+// settings accept that loss, the answers for a name without a tenant are marked, and a new tenant has At as its tenant.Region.LostAt.
+type Unrestored struct {
+	Began int64 `json:"began"`
+	At    int64 `json:"at"`
+}
+
+func (s *state) awaitAndMark(c AdoptSenders) {
 	s.noteAwaiting(c.Await, func(a *tenant.Awaiting) {
 		if a.Since == 0 {
 			a.MissingFrom, a.Since = min(c.MissingFrom, c.At), c.At
@@ -52,6 +71,35 @@ func (s *state) adoptSenders(c AdoptSenders) {
 		}
 		a.Marked = !c.NoGap
 	})
+	s.noteAwaiting(c.Loading, func(a *tenant.Awaiting) { a.Loading, s.retentionsVersion = c.At, s.Version })
+	s.noteAwaiting(c.Loaded, func(a *tenant.Awaiting) {
+		if a.MissingFrom <= c.MissingFrom || a.Promoted { // An older backup lacks points of the newer one.
+			a.Loading = 0
+		}
+	})
+	for _, id := range c.Mark {
+		if at := s.Tenants[id].Region.LostAt; at != 0 && at == s.Unrestored.At {
+			s.editRegion(id, func(r *tenant.Region) { r.LostAt = 0 }) // This backup has it, and its own gap.
+		}
+	}
+	for id, source := range c.Sources {
+		s.noteAwaiting([]string{id}, func(a *tenant.Awaiting) {
+			if a.Since != 0 && !a.Promoted && a.MissingFrom <= c.MissingFrom {
+				a.Source = a.Source.With(source)
+			}
+		})
+	}
+	if c.MarkOthers && c.MissingFrom >= s.Unrestored.Began {
+		if c.NoGap {
+			s.Unrestored = Unrestored{}
+		} else if c.MissingFrom > s.Unrestored.Began {
+			s.Unrestored = Unrestored{Began: c.MissingFrom, At: c.At}
+		}
+	}
+}
+
+func (s *state) adoptSenders(c AdoptSenders) {
+	s.awaitAndMark(c)
 	revoked := map[string]bool{}
 	for _, id := range s.Revoked {
 		revoked[id] = true
@@ -82,9 +130,18 @@ type EndAwaiting struct {
 	Tenants []string `json:"tenants"`
 	At      int64    `json:"at"`
 	Release bool     `json:"release,omitempty"`
+	// AllBack, from cluster version 12, sets that of some other tenants.
+	AllBack map[string]int64 `json:"all_back,omitempty"`
 }
 
 func (s *state) endAwaiting(c EndAwaiting) {
+	for id, at := range c.AllBack {
+		s.noteAwaiting([]string{id}, func(a *tenant.Awaiting) {
+			if a.LacksSites() {
+				a.AllBack = at
+			}
+		})
+	}
 	s.noteAwaiting(c.Tenants, func(a *tenant.Awaiting) {
 		switch {
 		case a.Since == 0:
@@ -107,9 +164,13 @@ func (s *state) noteAwaiting(ids []string, edit func(*tenant.Awaiting)) {
 	}
 }
 
-func (s *state) confirmTokens(ids []string) {
+// confirmTokens has whoever has looked at a restored token vouch for it, in place of the one that brought it.
+func (s *state) confirmTokens(ids []string, by Voucher) {
 	for _, id := range ids {
 		if token, isLive := s.Tokens[id]; isLive {
+			if token.Unconfirmed && token.Voucher != (Voucher{}) {
+				token.Voucher = by
+			}
 			token.Unconfirmed = false
 			s.Tokens[id] = token
 		}
