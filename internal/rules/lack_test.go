@@ -64,7 +64,7 @@ func TestOnlyAnAlertThatFiresForLackOfPointsIsHeld(t *testing.T) {
 		`sum_over_time(g[1m]) < 0.7 * sum_over_time(g[1m] offset 1m)`: true,
 		`sum_over_time(g[1m]) / count_over_time(g[1m]) > 1`:           false,
 		`sum_over_time(g[1m]) > 1.5 * count_over_time(g[1m])`:         false,
-		`avg_over_time(g[1m]) < 3`:                                    false,
+		`avg_over_time(g[1m]) < 3`:                                    true,
 		`g > 1`:                                                       false,
 		`g < 3`:                                                       false,
 		`max(g) > 1`:                                                  false,
