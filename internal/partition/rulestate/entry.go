@@ -210,7 +210,7 @@ func (d *decoder) alert(m *rulestatepb.Alert) Alert {
 	return Alert{
 		Labels: d.labels(m.GetLabels()), Annotations: d.labels(m.GetAnnotations()), Value: m.GetValue(),
 		ActiveAt: m.GetActiveAt(), FiredAt: m.GetFiredAt(), KeptSince: m.GetKeptSince(), Hole: holeFromProto(m.GetHole()),
-TakesOverAt: m.GetTakesOverAt(),
+		TakesOverAt: m.GetTakesOverAt(),
 	}
 }
 
