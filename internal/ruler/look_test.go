@@ -152,3 +152,53 @@ func TestAnAlertOnRecordsPagesWithoutTheirInputsAndEvaluatesNoRecorderAgain(t *t
 		assert.Contains(t, w.runTo(350), "Fallen{} fires")
 	})
 }
+
+// Host a's points from 100 s on come at 250 s, and its recorder is edited twice before that. If it is awaited from 120 s on, its gap does not age.
+func TestAnEditDuringACutMarksNoWholeRecords(t *testing.T) {
+	const group = `{name: r, interval: %ds, rules: [{record: total, expr: 'sum(sum_over_time(load[10s]))'}, {record: whole, expr: other}]}`
+	for _, isAwaited := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-900=10` + "\n" + `load{host="b"} 0-900=1` + "\n" + `other 0-900=1`)
+			w.failUnseen(`load{host="a"}`, 100, 250, 250)
+			w.runTo(20)
+			w.load(fmt.Sprintf(group, 5), 0)
+			w.runTo(120)
+			w.fail("sender", isAwaited)
+			w.load(fmt.Sprintf(group, 4), 0)
+			w.runTo(150)
+			w.load(fmt.Sprintf(group, 3), 0)
+			w.runTo(260)
+			w.fail("sender", false)
+			w.runTo(600)
+			assert.Equal(t, isAwaited, !strings.Contains(w.points("total"), "=10 "), w.points("total"))
+			assert.Equal(t, isAwaited, len(w.shortRecords()) == 0, w.shortRecords())
+			assert.Equal(t, !isAwaited, w.shortRecords().Cover(tenant.ShortRecord{Metric: "total", From: w.epoch + 110_000, To: w.epoch + 140_000}))
+		})
+	}
+}
+
+// A silent site holds the tenant from 90 s on, though not in the partition that takes the late points. Those of host b are the site's, and
+// its recorder waits. Nothing awaits host a, so once its gap is old its recorder writes ahead without it.
+func TestAnEditInAHoldMarksOnlyTheRecordsThatWereWrittenAheadWithoutLatePoints(t *testing.T) {
+	const group = `{name: r, interval: %ds, rules: [{record: a, expr: 'sum_over_time(load{host="a"}[10s])'}, {record: b, expr: 'sum_over_time(load{host="b"}[10s])'},
+		{alert: Reader, expr: a > 1000 or b > 1000}]}`
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-900=10` + "\n" + `load{host="b",late="yes"} 0-900=1`)
+		w.failUnseen(`load{host="a"}`, 130, 150, 300)
+		w.runTo(20)
+		w.load(fmt.Sprintf(group, 5), 0)
+		w.runTo(90)
+		w.fail("source", true)
+		w.fail("only silent series", true)
+		w.fail("sender", true)
+		w.runTo(280)
+		w.load(fmt.Sprintf(group, 4), 0)
+		w.runTo(310)
+		w.fail("sender", false)
+		w.runTo(700)
+		assert.Len(t, w.shortRecords(), 1)
+		assert.True(t, w.shortRecords().Cover(tenant.ShortRecord{Metric: "a", From: w.epoch + 136_000, To: w.epoch + 138_000}), w.shortRecords())
+	})
+}
