@@ -35,3 +35,18 @@ The figure is 32 MiB, the tenants, and what `shard.Store.Sizes` gives for the se
 
 **What it costs.** Nothing in health. While a peer is away, a node asks the other holders of the peer's partitions twice a second, unless it has those itself. A small node that is down now stops a burst where it would if it were up, until it is removed or its replicas are rebuilt elsewhere.
 Nodes of the last release do not answer, and count as empty.
+
+## All at once
+
+Three nodes and a standby had 384 MiB each, and shared four cores. Each row lasted a minute, and added to those before it. The figure is the most that any node had been resident, with about 50 MiB of the program's own pages.
+
+| Then came | Most resident, MiB |
+|---|---|
+| One node is killed. A burst with long labels, four rules that read all of it, and the standby's first copy | 350 |
+| Six senders of 100,000 points a request, and four readers of all series | 373 |
+| The node returns | 382 |
+| In place of those senders, 32 that each time name a new tenant | 382 |
+| Another node is killed, and restarts | 396 |
+
+So no node passed 1.04 times its `--memory`. The burst was stopped at about 575,000 series, and the flood at about 4,500 tenants. A steady tenant's 69 writes were all stored at their first try, and its alert for missing data did not page.
+That is one run, and without a hard limit.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
@@ -179,7 +180,7 @@ func TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade(t *testing.T) {
 
 // rescueOldBlocks has a story leave three blocks before an upgrade. They are merged, and the result is lost and given up afterwards.
 // The story has each follower adopt a list, and returns the blocks that leave the bucket, so that neither follower has all.
-func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucketUser) (gone []string)) {
+func rescueOldBlocks(t *testing.T, mayStand []string, story func(r []bucketUser, older, newer bucketUser) (gone []string)) {
 	for _, older := range []int{1, 2} {
 		shared := emptyBucket()
 		r := replicasOn(t, shared, shared, shared)
@@ -190,7 +191,7 @@ func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucke
 		giveUp(t, loseFirstBlock(t, r[0], gone...), r...)
 		first, err := query(t, r[0].store, everything("a"))
 		require.NoError(t, err)
-		require.Contains(t, []string{floatText(1), floatText(2)}, first[`{__name__="m"}`][longAgo+1])
+		require.Contains(t, mayStand, first[`{__name__="m"}`][longAgo+1], "the second value stands")
 		for _, follower := range r[1:] {
 			got, err := query(t, follower.store, everything("a"))
 			require.NoError(t, err)
@@ -201,8 +202,19 @@ func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucke
 
 // This is a limit (D65).
 func TestEitherValueMayStandIfItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock(t *testing.T) {
+	rescueBothWays(t, floatText(1), floatText(2))
+}
+
+func TestTheFirstValueStandsThoughItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock(t *testing.T) {
+	if knownbug.Open(t, "E530", "the second value stands") {
+		return
+	}
+	rescueBothWays(t, floatText(1))
+}
+
+func rescueBothWays(t *testing.T, mayStand ...string) {
 	// The first value is in the older follower's own files.
-	rescueOldBlocks(t, func(r []bucketUser, older, newer bucketUser) []string {
+	rescueOldBlocks(t, mayStand, func(r []bucketUser, older, newer bucketUser) []string {
 		sealValue(t, r, longAgo, 1)
 		require.NoError(t, older.Adopt(t.Context()))
 		sealValue(t, r, longAgo+1, 1)
@@ -211,7 +223,7 @@ func TestEitherValueMayStandIfItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLos
 		return []string{r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name}
 	})
 	// It is in the newer follower's block.
-	rescueOldBlocks(t, func(r []bucketUser, older, newer bucketUser) []string {
+	rescueOldBlocks(t, mayStand, func(r []bucketUser, older, newer bucketUser) []string {
 		sealValue(t, r, longAgo, 1)
 		sealValue(t, r, longAgo+1, 1)
 		require.NoError(t, older.Adopt(t.Context()))

@@ -6,7 +6,7 @@ Area: Tenants, strangers and overload
 
 ## Known issue
 
-One tenant can keep another's rules from growing, keep cores busy by deleting or notifying, or double neighbours' write p99 with its first flood. With no right sender, a fast neighbour stops a relay for an hour (K504). No test shows it yet.
+One tenant can keep another's rules from growing, keep cores busy by deleting or notifying, or double neighbours' write p99 with its first flood. With no right sender, a fast neighbour stops a relay for an hour (K504).
 
 ## How it showed
 
@@ -16,4 +16,7 @@ The reviewer's opinion: Against the brief's "must not slow down". Fixable: charg
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+The first part shows on today's code: a tenant with 36% of the catalog's room cannot add a group once one other has taken all that it may. `TestOneTenantKeepsNoOthersRulesFromGrowingToAnEqualShare` in `catalog` is marked as expected to fail.
+It follows from the rule that each may hold what it leaves free, and only room that can be taken back would end it.
+
+Rewriting blocks for deletions is still charged to nobody, by a reading of the compactor. We weighed resting between those steps on a node that is short of processors, and did not build it: [blocks pile up](../deleting.md#deleting-without-pause) when the compactor falls behind, which slowed everybody far more. The other parts were not run.

@@ -94,6 +94,25 @@ func TestPowerCutsBesideADeadNodeAndABucketNeedNoOperator(t *testing.T) {
 	}
 }
 
+func TestAMajorityServesAfterAPowerCutThatAlsoTookTheBucket(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "G251", "the majority takes no write") {
+		return
+	}
+	c, root := startWithBucket(t, 3, "1h")
+	new(feed{tenant: "a"}).write(t, c.Nodes[0].URL)
+	c.Kill()
+	reboot(t, c.Nodes[0])
+	// Every request now fails, and none finds an object missing.
+	require.NoError(t, os.Rename(root, root+".away"))
+	require.NoError(t, os.Symlink(root, root))
+	require.NoError(t, c.Nodes[0].Start())
+	require.NoError(t, c.Nodes[1].Start())
+	require.Eventually(t, func() bool {
+		return post(c.Nodes[1].URL, pointOfEachHost("m", 1, time.Now()), "X-Scope-OrgID", "a").status == http.StatusNoContent
+	}, 20*time.Second, time.Second, "the majority takes no write")
+}
+
 // sealBesideACopy restarts a cluster with a copy of its bucket at the same address, and writes ten more points. It returns
 // once they are sealed or the cluster has refused to, with a function that deletes the copy and puts the original back.
 func sealBesideACopy(t *testing.T, nodes int, copyFile func(from, to string) error) (_ *localcluster.Cluster, root string, putBack func()) {

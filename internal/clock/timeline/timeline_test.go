@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 var seeds = flag.Uint64("seeds", 200, "how many histories to replay")
@@ -88,6 +90,14 @@ func TestADateThatStaysForAWholeRetentionIsBelieved(t *testing.T) {
 		line = line.Then(line.Now + minute)
 	}
 	require.EqualValues(t, start+31*day, line.Ago(24*time.Hour))
+}
+
+func TestADateThatIsAheadFromTheStartExpiresNoCurrentPoint(t *testing.T) {
+	if knownbug.Open(t, "E525", "a current point has expired") {
+		return
+	}
+	line := Timeline{}.Then(start + 31*day).Then(start + 31*day + minute)
+	require.Less(t, line.Ago(15*24*time.Hour), int64(start), "a current point has expired")
 }
 
 func TestNoOutageCountsTowardsAnAge(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
@@ -99,4 +100,20 @@ func TestManySmallTenantsTogetherStayWithinTheRoomAndItsReserve(t *testing.T) {
 	data, err := json.Marshal(s.RuleGroups)
 	require.NoError(t, err)
 	require.Less(t, len(data), room+room/reserveParts)
+}
+
+func TestOneTenantKeepsNoOthersRulesFromGrowingToAnEqualShare(t *testing.T) {
+	if knownbug.Open(t, "A55", "over its share") {
+		return
+	}
+	const room, group = 16 << 20, 64 << 10
+	s := roomyState(t, release.V11, room*memoryParts)
+	fill := func(id string, until int) {
+		require.NoError(t, s.propose(configure(id, `{}`)))
+		for n := 0; s.roomHeld[id] < until && s.propose(textGroup(id, fmt.Sprint(n), make([]byte, group))) == nil; n++ {
+		}
+	}
+	fill("steady", room*36/100)
+	fill("greedy", room)
+	require.NoError(t, s.propose(textGroup("steady", "one more", make([]byte, group))))
 }
