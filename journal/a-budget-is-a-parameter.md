@@ -7,7 +7,7 @@ Area: Tenants, strangers and overload
 **Problem.** In four of an outside test's scripts a node took 1.2 to 2.8 times its `--memory`, because a read or a copy named no budget. A `shard.Selection` had two optional callbacks, `Room` and `Reserve`, and leaving them out meant no limit.
 Queries set both, and paid for the series that had left memory only after all had been found. The check of late series set one, and so paid for labels and not for series.
 
-**Decision.** `Select`, `SelectStored`, `LabelNames`, `LabelValues` and `Cardinality` take a `budget.Payer`, and the store says what to pay: 64 bytes for each series before it is gathered, and the labels that it copies. The callbacks are gone. Queries pay what they did.
+**Decision.** `Select`, `SelectStored`, `LabelNames`, `LabelValues` and `Cardinality` take a `budget.Payer`, and the store says what to pay: 64 bytes for each series before it is gathered, and the labels that it copies. The callbacks are gone. A query pays what it did, and 64 bytes more for a series that it finds both in memory and on disk.
 
 | Option | Outcome |
 |---|---|

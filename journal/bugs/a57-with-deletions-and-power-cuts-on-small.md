@@ -16,4 +16,4 @@ It does not show any more. The runs in which it did were from before [merging ca
         --bucket --block-duration 30s --items --faults kill,kill-all,amnesia --duration 13m
 
 It had 520 deletions and 21 faults, and kept every promise. Of 80,073 queries, the slowest with a live majority took 8.6 s.
-That is one run, with half the series and half the length of the one that failed, and the margin is small. The faults were kills, which keep what the kernel has not written. That rewrites are charged to nobody stays open as [A55](a55-one-tenant-can-slow-its-neighbours.md).
+That is one run, with half the series and half the length of the one that failed, and the margin is small. It killed processes, and cut no power. That rewrites are charged to nobody stays open as [A55](a55-one-tenant-can-slow-its-neighbours.md).

@@ -2,11 +2,13 @@
 
 Area: Tenants, strangers and overload
 
+Fix: none
+
 Harm: Lost data
 
 Cause: Old disks and recoveries
 
-**This bug is open.**
+**This is a limit that has no fix.**
 
 ## Known issue
 
@@ -32,5 +34,10 @@ An earlier [peers file](../founding.md) made nodes join or wait by themselves, a
 1. New machines with empty disks are given `init`. It must found a cluster.
 2. The same machines replace members of a cluster whose other members are down, and lack its ID. It must not.
 
-They have the same flags and files, and nobody calls them. The same holds for a first node that is put back whole, with its flags, from before its cluster grew. To wait, refuse or mark in the second history would do so for every new cluster and every single node. No second reader has judged that.
+They have the same flags and files, and nobody calls them. The same holds for a first node that is put back whole, with its flags, from before its cluster grew. To wait, refuse or mark in the second history would do so for every new cluster and every single node.
 `TestInitFoundsNoSecondClusterOnNewMachinesWhileTheFirstIsDown` in `internal/cluster/bootstrap` is marked as expected to fail.
+
+## Whether it has a fix
+
+Second reader, 2027-01-10. **The histories stand.** I looked for evidence that only the second has. `init` already needs an answer from every node that the flags lead to, so the absent members must be in no flag. It listens for their calls, and they are down.
+Without a bucket, and with the machines new, nothing else remembers the cluster. To ask the operator is what `init` is. Making `--cluster-id` compulsory would only move the mistake to a script that makes up a new ID.
