@@ -136,6 +136,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 	if err := s.restAfterStall(state); err != nil {
 		return err
 	}
+	s.compareBeforeEdit(ctx, state)
 	end := min(s.source.EndedAt, s.Now())
 	if len(s.revisions) == 1 {
 		if err := s.endSeries(ctx, state, end); err != nil {
@@ -226,7 +227,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 			}
 		}
 		for tenant, sources := range finished {
-			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, sources)); len(through) > 0 {
+			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, s.inheritedFrom(ctx, tenant, sources))); len(through) > 0 {
 				finish := catalog.FinishRevisions{Tenant: tenant, Through: through}
 				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.

@@ -70,6 +70,8 @@ type work struct {
 	selectorsOf *rules.Group
 	// samplingsDue is the window in which to call noteSamplings for all rules.
 	samplingsDue int64
+	// heirWaitsUntil is the monotonic time until which the revision's first window waits for the old place of a rule, or zero.
+	heirWaitsUntil time.Duration
 
 	took time.Duration
 }
@@ -89,6 +91,7 @@ type step struct {
 	rulesVersion      uint64
 	outlook           watermark.Outlook
 	outages           knownOutages
+	beliefs           beliefs
 	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
@@ -108,6 +111,8 @@ type step struct {
 	view   *query.View
 	// askedForGaps is the time that the queries for an SDK's gaps took. A transition needs them once, so they earn no rest.
 	askedForGaps time.Duration
+	// metOutOfReach says that the step has called noteOutOfReach.
+	metOutOfReach bool
 	// stalled says that the window, or one that it waits for, is owed or needs a block that no replica can read.
 	stalled bool
 	// leaving is what the step has put into its owner's.
@@ -231,6 +236,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if s.isStillUnconfirmed(ctx, state) {
 		return nil
 	}
+	if err := s.markRepeated(ctx, state); err != nil {
+		return err
+	}
 	if err := s.prepareWindow(ctx, state); err != nil {
 		return err
 	}
@@ -277,7 +285,7 @@ func (s *step) prepareWindow(ctx context.Context, state *rulestate.Group) error 
 	s.work.window.Inputs = rules.Inputs{
 		Succession: s.work.succession.Succession, Corrector: s, Seams: s.seams(), Expiry: s.expiry(), GivenUp: s.outlook.GivenUp,
 		Holes: s.holes(), Confirmation: s.confirmation(), Lags: s.lags(state, state.Next), Beginnings: s.beginnings(state, false),
-		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(),
+		Unstarted: &s.work.unstarted, LooksAgain: s.cfg.looksAgain(), OldPlace: s.oldPlace,
 	}
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
@@ -344,7 +352,8 @@ func (s *step) queryBatch(ctx context.Context, purpose string, requests []query.
 	var cheap []query.Request
 	var places []int
 	for i, r := range requests {
-		if s.work.costly[r.Expr.String()] == nil && !s.stillAwaits(r.Expr) {
+		isEarly := o.AsksForLagging() || purpose == PurposeAhead
+		if s.work.costly[r.Expr.String()] == nil && !s.stillAwaits(r.Expr) && !(isEarly && s.isOutOfReach(r.Expr)) {
 			cheap = append(cheap, r)
 			places = append(places, i)
 		}
@@ -455,6 +464,8 @@ type leaderStatus struct {
 	Early map[rulestate.RuleKey]rules.EarlyStatus `json:"early,omitempty"`
 	// Stalled is as in a step.
 	Stalled bool `json:"unreadable,omitempty"`
+	// feeds travel in a LaneStatus.
+	feeds map[string]rules.Feed
 }
 
 func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
@@ -468,7 +479,7 @@ func (s *step) noteWait(err error) {
 	n := s.leaderStatusOf(s.lane)
 	n.Stalled = s.stalled
 	if s.stalled {
-		n.Early = s.work.early.progress.Statuses()
+		n.Early, n.feeds = s.work.early.progress.Statuses(), s.feeds()
 	}
 	if !errors.As(err, &n.Wait) {
 		n.Wait = waitf(WaitQuery, "%v", err)
