@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/release"
@@ -66,4 +67,31 @@ func TestDeletedSeriesHaveNotMoved(t *testing.T) {
 			require.Empty(t, s.awaited(), "most of what is left has moved")
 		})
 	}
+}
+
+// Half b has every series of half a, so nothing that a may yet send could undo an absence.
+func TestASilentHalfWhosePartnerIsPunctualHoldsNothing(t *testing.T) {
+	if knownbug.Open(t, "T630", "the dead half is awaited") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s := &site{empty(t), release.V12, watermark.Terms{Tenant: "team", Lateness: 15_000, Horizon: 90_000}, 1_800_000_000_000}
+		for second := range 400 {
+			s.now += 1000
+			tick := watermark.Tick{Now: s.now, Version: s.version, Heartbeats: []watermark.Heartbeat{{Intake: 9, Epoch: 1, At: s.now}}}
+			for _, half := range []string{"a", "b"}[min(second/130, 1):] {
+				var series []model.Series
+				for i := range 10 {
+					labels := model.FromStrings("__name__", "up", "instance", fmt.Sprint(i), model.HalfLabel, half)
+					series = append(series, model.Series{ID: model.NewHasher(1, "team").ID(labels), Labels: labels, Points: []model.Point{{T: s.now, V: 1}}})
+				}
+				require.Empty(t, s.write(t, batch.Append(batch.Stamp{Source: model.SourceID(half)}.Append(nil), "team", 8, 0, series)))
+				heard := watermark.Heard{At: s.now, Target: watermark.SeveralHosts}
+				tick.Reports = append(tick.Reports, watermark.Report{Source: watermark.Source{Terms: s.terms, Name: half}, Heard: heard})
+			}
+			s.ProposeWatermark(tick.Encode(), func(any, error) {})
+		}
+		require.NotContains(t, s.awaited(), "b")
+		require.NotContains(t, s.awaited(), "a", "the dead half is awaited")
+	})
 }

@@ -137,8 +137,11 @@ func requireOneServersRate(t *testing.T, r *rand.Rand) {
 							if len(points) > 0 && points[0].T == at {
 								share, points = points[0].F/intervals/interval, points[1:]
 							}
-							isShort := share == 0 || share < 1-mostOff
-							if !(share <= 1+mostOff) || (isShort && (mostSkew == 0 || !p.seemsStopped(h, at, interval))) {
+							least, most := max(1-mostOff, 1e-9), 1+mostOff
+							if mostSkew > 0 && p.seemsStopped(h, at, interval) {
+								least, most = 0, 1+2*mostOff // Its samples may span as little as half an interval.
+							}
+							if !(least <= share && share <= most) {
 								t.Fatalf("%s is %v of the true one at step %d, with a skew of %v and the scrapes %.3f", expr, share, step, h.skew,
 									[][]float64{h.scrapes[p.preferred][12:30], h.scrapes[p.other][12:30]})
 							}

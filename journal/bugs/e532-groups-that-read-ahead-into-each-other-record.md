@@ -10,7 +10,7 @@ Cause: Gaps and waits in rules
 
 ## Known issue
 
-Groups that read ahead into each other record other values when they catch up. The API refuses new ones. Stored and restored groups, and two that are saved at once, get through. No test shows it yet.
+Groups that read ahead into each other record other values when they catch up. The API refuses new ones. Stored and restored groups, and two that are saved at once, get through.
 
 ## How it showed
 
@@ -19,3 +19,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 - **Takes:** A rare combination
 - **Promise:** R3
 - **Source:** A13, "The fix"; `docs/known-limits.md`
+
+## The test
+
+`TestAStoredGroupThatReadsAheadIntoItselfRecordsTheSameWhenItCatchesUp` in `internal/ruler` is marked as expected to fail.

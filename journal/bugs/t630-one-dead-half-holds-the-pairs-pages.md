@@ -49,4 +49,4 @@ We also read through a smaller fix, and did not build it: let the census count a
 
 ## The test
 
-`TestADeadHalfWithItsOwnSourceHoldsNoAbsence` is marked as expected to fail. The stuck half has no test.
+`TestASilentHalfWhosePartnerIsPunctualHoldsNothing` in `internal/partition` is marked as expected to fail. So is `TestADeadHalfWithItsOwnSourceHoldsNoAbsence`, which has real processes and may also pass. The stuck half has no test.

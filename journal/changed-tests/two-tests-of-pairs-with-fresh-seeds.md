@@ -4,7 +4,7 @@ Both take `-pair.seeds` now, and their first seed is the one that they had. Each
 
 | Test | Fresh seeds that failed | The change |
 |---|---|---|
-| `TestAPairHasOneServersRateThroughARollingRestart` | 3 of 11 | With wrong clocks, a rate may be low or missing at a step where the latest scrape is an interval old by its timestamp. [Q7](../bugs/q7-pair-looks-like-a-reset.md#what-is-left) has the two histories. It may never be high, and with right clocks nothing is excused. The other failures were a bug, [G430](../bugs/g430-a-short-rate-was-missing-at-a-takeover.md) |
+| `TestAPairHasOneServersRateThroughARollingRestart` | 3 of 11 | With wrong clocks, a rate may be low or missing at a step where the latest scrape is an interval old by its timestamp. [Q7](../bugs/q7-pair-looks-like-a-reset.md#what-is-left) has the two histories. It may be twice as far too high there as elsewhere, since its samples can span less: one seed of 200 read 1.5106 against a bound of 1.5105. With right clocks nothing is excused. The other failures were a bug, [G430](../bugs/g430-a-short-rate-was-missing-at-a-takeover.md) |
 | `TestASealedPairAnswersAsItsWholeHalfDoes` | 5 of 200 | A `rate` whose range has a failover may differ from the whole half's by the rise of two scrapes, since it takes an edge from the other half, as the guarantees say. All other steps and functions must still have the same bits |
 
 `TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut` has lost its mark, and now demands that the series is shown. `TestAHealthyPairAnswersAsItsPreferredServer` has every range function, where it had seven.
