@@ -10,7 +10,7 @@ Cause: Samples on their way in
 
 ## Known issue
 
-A Datadog Agent's change of a tag can still end another sender's live series on that host until its next sample, if a series that differs only in that tag begins just then.
+A Datadog Agent's change of a tag can still end another sender's live series on that host until its next sample, if that sender stamps whole seconds, as Telegraf does, and a series that differs only in that tag begins just then.
 
 ## How it showed
 
@@ -37,6 +37,8 @@ Tidemark writes a stale marker into the blue program's series, which has neither
 
 A series was ended because stamps would merge it with a twin, whoever had sent it. That now applies only to the metrics that the request at hand has stored with stamps. `TestAnAgentsChangeOfTagsEndsNoSeriesOfAnotherSender` in `test/cluster` shows it.
 
+A twin that began after a series' last point was also taken for its successor. An Agent sends only whole seconds, so series with other times are now spared, unless the request at hand has their metric. That covers remote write and OTLP. `TestAnotherSendersNewSeriesEndsNoneOfItsOwn` in `internal/intake/succession` shows it.
+
 ## What is left
 
-A twin that begins after a series' last point is taken for its successor. Stored series do not say by which route they came, and the Agent's own series must answer for the other requests of its flush. `TestAnotherSendersNewSeriesEndsNoneOfItsOwn` in `internal/intake/succession` is marked as expected to fail.
+Stored series do not say by which route they came, and the Agent's own series must answer for the other requests of its flush. `TestAnotherSenderOfWholeSecondsLosesNoSeriesToAnAgentsChange` is marked as expected to fail.

@@ -30,13 +30,23 @@ func TestAnAgentsOwnSeriesTellsWhenItGainedATag(t *testing.T) {
 	require.Nil(t, periodsOf(two, agentAt("1", "7", 0), agentAt("2", "7", 0)), "two Agents flush together")
 }
 
-func TestAnotherSendersNewSeriesEndsNoneOfItsOwn(t *testing.T) {
-	if knownbug.Open(t, "E171", "blue goes on") {
-		return
-	}
+// endingsOfWorkers has a host change its color at 100 s, between the last point of a blue series and the first of a green one.
+func endingsOfWorkers(blue, green int64, stamped map[string]bool) []model.Series {
 	workers := func(color string, at int64) model.Series {
 		return model.Series{Labels: model.FromStrings("__name__", "workers", "color", color, "host", "a"), Points: []model.Point{{T: at}}}
 	}
-	periods := []Period{{[]Tag{{"color", "blue"}}, 100}, {[]Tag{{"color", "green"}}, math.MaxInt64}}
-	require.Empty(t, Endings([]model.Series{workers("blue", 80), workers("green", 90)}, periods, nil, 0, 200), "blue goes on")
+	periods := []Period{{[]Tag{{"color", "blue"}}, 100_000}, {[]Tag{{"color", "green"}}, math.MaxInt64}}
+	return Endings([]model.Series{workers("blue", blue), workers("green", green)}, periods, stamped, 0, 200_000)
+}
+
+func TestAnotherSendersNewSeriesEndsNoneOfItsOwn(t *testing.T) {
+	require.Empty(t, endingsOfWorkers(80_312, 90_312, nil), "blue goes on")
+	require.Len(t, endingsOfWorkers(80_312, 90_312, map[string]bool{"workers": true}), 1, "a script sends it by Datadog's route")
+}
+
+func TestAnotherSenderOfWholeSecondsLosesNoSeriesToAnAgentsChange(t *testing.T) {
+	if knownbug.Open(t, "E171", "blue goes on") {
+		return
+	}
+	require.Empty(t, endingsOfWorkers(80_000, 90_000, nil), "blue goes on")
 }

@@ -129,6 +129,7 @@ func (s *series) end(twins []*series, periods []Period, change int, isStamped bo
 	for _, twin := range twins {
 		switch begins := firstFrom(twin.values, from); {
 		case twin == s:
+		case !isStamped && !(mayBeOfAnAgent(last) && mayBeOfAnAgent(begins)):
 		case begins >= last:
 			at = min(at, max(begins, last+1))
 		case isStamped && len(next.Tags) > 0: // It was another program's, with which the stamps now merge this one.
@@ -137,6 +138,9 @@ func (s *series) end(twins []*series, periods []Period, change int, isStamped bo
 	}
 	return at, at < resumes && firstFrom(s.markers, last) > at
 }
+
+// mayBeOfAnAgent is true of whole seconds. A stored series does not say who sent it, but an Agent has no other times.
+func mayBeOfAnAgent(t int64) bool { return t%1000 == 0 }
 
 // mayBeRenamed reports whether the series lacks a tag that its host has after the first period, or has one that it loses.
 // An Agent that adds the tags itself may have given it those of the second.
