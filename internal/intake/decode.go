@@ -25,10 +25,6 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 	err := in.decompress(ctx, body, j, r, wait, func(plain []byte) error {
 		err := in.build(plain, j, r)
 		if err == nil {
-			err = in.redate(plain, j, r)
-		}
-		if err == nil {
-			in.findFuture(plain, j, r)
 			in.findRenamed(plain, j, r)
 			r.findAddedTags(plain, j)
 		}

@@ -39,7 +39,6 @@ func (in *Intake) deferFuture(b *decode.Builder, r *request) error {
 	others := in.date.askOthers()
 	isShared := in.date.judge.CountAgainst(r.queue(), time.UnixMilli(b.Future()).Sub(now), others, in.clock.Mono())
 	if !in.date.judge.MustWait(others, in.clock.Mono()) && !isShared {
-		in.keepFuture(r, b.Future())
 		return nil
 	}
 	return limits.Refuse(limits.ClockAhead, 10*time.Second,

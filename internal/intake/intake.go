@@ -154,7 +154,6 @@ type Intake struct {
 
 	tags         TagCatalog
 	stored       Reader
-	refused      refused
 	awaited      *lru.Cache[awaitedHost, hostWait]
 	learner      learner
 	containment  Containment
@@ -176,9 +175,6 @@ type request struct {
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
 	endings    []model.Series
 	firstTries []firstTry
-	future     []model.Series
-	undated    [32]byte
-	dated      int64
 	// formerIDs has, for its renamed series, those that they replace. See successors.go.
 	formerIDs map[model.SeriesID][]model.SeriesID
 	stamping
@@ -253,8 +249,6 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		r.CancelIfGone(ctx)
 	}
 	err = in.postpone(classify(err))
-	in.keepTime(r, err)
-	in.storeOvertaken(ctx)
 	delay := r.keepBack(ctx, err, in.clock.Mono()-r.identified)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
