@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// syncTimeout bounds the wait for a change of the catalog that has yet to be made.
+	// syncTimeout bounds the wait for a change that this node's catalog has yet to get.
 	syncTimeout = 700 * time.Millisecond
 	// trimInterval is how soon cached results give way to other uses of memory.
 	trimInterval = 5 * time.Second
@@ -290,14 +290,14 @@ func (r *read) revisionsNow() (sum uint64) {
 	return sum
 }
 
-// learnsOfResharding reports whether this node's catalog now has the newer layout that a partition has reported.
+// learnsOfResharding reports whether this node's catalog now has the newer layout that a partition has reported. It may get
+// that without a majority of the catalog, so it waits out an election only if the first try fails.
 func (r *read) learnsOfResharding(ctx context.Context) bool {
-	t, ok := r.cfg.Catalog.Tenant(r.id)
-	if isKnown := ok && len(t.Layout.Spans) > len(r.tenant.Layout.Spans); !isKnown && !r.cfg.Catalog.ConfirmForAnswer(ctx) {
-		return false
+	try := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+		defer cancel()
+		_, err := r.cfg.Catalog.Resharded(ctx, r.tenant)
+		return err == nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	_, err := r.cfg.Catalog.Resharded(ctx, r.tenant)
-	return err == nil
+	return try() || (r.cfg.Catalog.ConfirmForAnswer(ctx) && try())
 }

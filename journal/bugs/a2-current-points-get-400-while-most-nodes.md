@@ -6,7 +6,7 @@ Harm: Lost data
 
 Cause: Wrong clocks
 
-**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it).
+**This bug is open.** It was taken for a limit without a fix, and [the one way that was proposed](#what-was-tried) has failed.
 
 ## Known issue
 
@@ -42,8 +42,16 @@ Second reader, 2027-01-10. **The verdict stands.** It is a clear refusal, nothin
 
 A 503 for every such point would be right for slow nodes, but stops a relay's queue for good in the twin. More right senders behind one address are no proof either: a relay with several queues and several fast agents sends the same.
 
-## A way to fix it
+## What was tried
 
-An outside review of f5a61808 overturned that verdict. What follows is not built.
+An outside review of f5a61808 overturned that verdict: a node could keep the refused samples in a bounded side store, still answer 400, and store them if its date were later corrected. Commit b1aa8d2a has that, with 16 MiB in memory. We took it back.
 
-A node could keep the refused samples in a bounded side store, and still answer 400. It would store them if the date were later corrected to cover them, and no relay would be stopped. That costs a new format, and some disk for each fast sender. We do not plan it, since nothing was acknowledged and most clocks must be ten minutes slow.
+| History, with the nodes an hour slow | Got 400 | Stored after the correction |
+|---|---|---|
+| A few requests | 20 | 20 |
+| One sender of 1,000 series, for an hour | 240,000 | 171,000 |
+| The series is deleted before the correction | 20 | 20, which should be none |
+
+It saves a sender's first request, but only if the clock is corrected without a restart. One small sender fills it in 43 minutes, and so does any agent whose clock is really fast. And it stores samples whose sender was told that they never would be, after deletions that should have covered them. Mending that takes a record on disk of each refused request's token and time, which the partitions would have to judge hours later. Even then the bound would leave the bug open.
+
+Answering each new sender's first request with 503 would let more right senders be counted. But a single point from the future must get its 400 at once, so that was not built.

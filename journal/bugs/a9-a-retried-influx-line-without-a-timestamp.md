@@ -6,7 +6,7 @@ Harm: Wrong answers
 
 Cause: Samples on their way in
 
-**This bug is open.** It was taken for a limit without a fix, but [there is a way](#a-way-to-fix-it). A review of the documents of 1a1dfa2e found it among our limits.
+**This bug is open.** It was taken for a limit without a fix, and [the one way that was proposed](#what-was-tried) has failed. A review of the documents of 1a1dfa2e found it among our limits.
 
 ## Known issue
 
@@ -35,8 +35,13 @@ A later outside test read it again. Agreed, for the whole bug, by reading. A ret
 
 Second reader, 2027-01-10. **The verdict stands.** The bytes, the address and the delay can all be the same. The only refusal is that of every line without a timestamp, which line protocol allows and the manual accepts. The promise that a retry is stored once is about a series and a timestamp, and such a line has none.
 
-## A way to fix it
+## What was tried
 
-An outside review of f5a61808 overturned that verdict in part. What follows is not built.
+An outside review of f5a61808 overturned that verdict in part. After its own 503, a node could remember the request's hash and time for a retry horizon, and give a repeat that time. Commit b1aa8d2a has that. We took it back.
 
-The argument holds for a lost answer, and not for a 503. After its own 503, a node could remember the request's hash and time for a retry horizon, and give a repeat that time. The first was never acknowledged, so one sample is right. An equal new line would be dated early. Or such lines could be refused, which breaks simple clients. We plan neither, since the promise about retries needs a timestamp.
+| History | Result |
+|---|---|
+| A line is stored, gets 503, and is retried at the same node | One sample, as it should be |
+| A client without a queue sends `alive v=1` again and again, through a minute of 503s | Its first acknowledged sample is dated 63 s before it was sent |
+
+The second is a wrong answer about an acknowledged sample, and can page for a host that is alive. The first needs the retry to reach the same node, and a lost answer stays as it is.

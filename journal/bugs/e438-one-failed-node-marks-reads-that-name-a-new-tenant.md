@@ -27,6 +27,8 @@ By reading, a node that has yet to learn of a tenant which was just created does
 
 A read that must ask the catalog now waits out an election, as the rules' API already did, both for an unknown tenant and after a resharding. It still gives up within a second once the catalog is known to have no majority. The first such read of a real outage can take up to six seconds.
 
+Our first version asked for a majority before it asked for the new layout. But a node can get that without one, and `TestAReshardingThatLosesTheCatalogHalfwayStopsNoWrite` failed.
+
 ## The test
 
 `TestAnElectionOfTheCatalogMarksNoAnswer` in `internal/query`.
