@@ -47,7 +47,7 @@ func (b beliefs) with(o *watermark.Outlook, confirm, lateness, now time.Duration
 }
 
 // wasAwaited reports whether a late write is known to have come before any window of the lane had given up on its points.
-// An earlier leader may have gone by later outlooks. What was written ahead is left to compareBeforeEdit.
+// An earlier leader may have gone by later outlooks. What was written ahead is left to lookBeforeEdit.
 func (s *step) wasAwaited(w watermark.LateWrite) bool {
 	b := s.beliefs.before[w]
 	return b.through != 0 && b.at > s.owner.ledSince && w.Oldest > max(b.through, s.owner.Outlook(s.tenant).ReleasedAt)

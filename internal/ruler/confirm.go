@@ -34,7 +34,7 @@ func (s *step) confirmation() rules.Confirmation {
 	if s.work.selectorsOf != s.work.group {
 		s.work.selectorsOf, s.work.selectors = s.work.group, rules.Selectors{}
 	}
-	c.Dependences, c.Selectors, c.Suspects = s.dependences(), &s.work.selectors, s.suspects()
+	c.Dependences, c.Selectors, c.Suspects, c.Deletions = s.dependences(), &s.work.selectors, s.suspects(), s.tenant.Deletions.Traces
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
@@ -75,33 +76,58 @@ func (s *step) runLook(ctx context.Context, state *rulestate.Group) error {
 		return err
 	}
 	defer leave()
-	return s.newLook(s.work.look.plan, state).Run(ctx, lookStore{s})
+	awaitsAlerts := s.awaitsAlerts(ctx, state, s.work.look.plan.LastWrite())
+	look := s.newLook(s.work.look.plan, state)
+	look.AwaitsAlerts = awaitsAlerts
+	return look.Run(ctx, lookStore{s})
 }
 
 func (s *step) newLook(plan *rules.LookPlan, state *rulestate.Group) *rules.Look {
 	s.view = nil // It must be no older than the late writes.
 	return &rules.Look{
-		LookPlan: plan, Group: s.work.group, State: state, External: s.external(), Holes: s.holes(), Dependences: s.dependences(),
+		LookPlan: plan, Group: s.work.group, State: state, External: s.external(), Holes: s.holes(), Confirmation: s.confirmation(),
 		Floor: s.wholeSince(), RevisedAt: s.source.UpdatedAt, EditedAt: s.tenantGroups.editedAt(s.id),
 	}
 }
 
-// compareBeforeEdit marks the short records of the recorders that an edit changes or takes out, while their rules are still at
-// hand. An edit must not hang on that, so it has one try.
-func (s *step) compareBeforeEdit(ctx context.Context, state *rulestate.Group) {
+// lookBeforeEdit is the last look of the rules that an edit changes or takes out, while they are still at hand. An edit must not
+// hang on that, so it has one try.
+func (s *step) lookBeforeEdit(ctx context.Context, state *rulestate.Group) {
 	plan := rules.PlanLastLook(&s.outlook, s.confirmation(), state, s.tenant.Settings.Patience())
 	if plan == nil || s.tenantGroups.entries[s.id] == nil {
 		return
 	}
-	if err := s.newLook(plan, state).AtChangedRecords(ctx, lookStore{s}, s.work.succession.Lasting, usualLookTime); err != nil {
-		s.cfg.Logger.Warn("records that late points may have reached could not be marked", "tenant", s.tenantID, "group", s.source.Name, "error", err)
+	if err := s.newLook(plan, state).RunLast(ctx, lookStore{s}, s.work.succession.Lasting, usualLookTime); err != nil {
+		s.cfg.Logger.Warn("a changed rule could not be evaluated again for late points", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}
 }
 
-// wholeSince returns a time from which a window still has the points that it had, as far as deletions and retention go.
+// awaitsAlerts reports whether another lane whose ALERTS this one reads has yet to look at the late writes up to a time.
+func (s *step) awaitsAlerts(ctx context.Context, state *rulestate.Group, through int64) bool {
+	graph, own := s.tenantGroups.graph(), s.work.group.Lane(state.Members)
+	var writers []*catalog.RuleGroup
+	for _, f := range graph.Dependencies(s.id) {
+		if source := s.tenantGroups.entries[f.ID].source; !source.Superseded() && own.ReadsAlertsOf(s.allOutputsOf(f.ID)) && !graph.InSameCycle(s.id, f.ID) {
+			writers = append(writers, source)
+		}
+	}
+	if len(writers) > 0 {
+		progress := s.gather(ctx, writers, false)
+		if slices.ContainsFunc(writers, func(w *catalog.RuleGroup) bool {
+			return max(progress[w.Created].LookedAt, progress[w.Created].First) < through
+		}) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.owner.Rules().Lanes(s.id), func(lane *rulestate.Group) bool {
+		return lane.ID != state.ID && lane.LookedAt < through && own.ReadsAlertsOf(graph.OutputsOf(s.id, []rulestate.Members{lane.Members}))
+	})
+}
+
+// wholeSince returns a time from which a window still has the points that it had, as far as retention and restores go.
 // Half of a retention is left for the rule's range.
 func (s *step) wholeSince() int64 {
-	since := max(s.tenant.Deletions.Through+1, s.source.RestoredUntil)
+	since := s.source.RestoredUntil
 	retentions := []time.Duration{s.tenant.Settings.Retention()}
 	for _, rule := range s.tenant.Settings.RetentionRules {
 		retentions = append(retentions, rule.Retention())

@@ -36,11 +36,14 @@ func (w *world) withoutLost(found promql.Matrix, coverage *query.Coverage) promq
 
 // withAcceptance returns the tenant, whose setting changes whenever a loss has ended.
 func (w *world) withAcceptance() *tenant.Tenant {
-	if w.acceptedUntil.Load() == 0 && w.short.Load() == nil {
+	if w.acceptedUntil.Load() == 0 && w.short.Load() == nil && w.traces.Load() == nil {
 		return w.tenant
 	}
 	accepting := *w.tenant
 	accepting.ShortRecords = w.shortRecords()
+	if traces := w.traces.Load(); traces != nil {
+		accepting.Deletions = tenant.Deletions{Through: (*traces)[0].To, Traces: *traces}
+	}
 	accepting.Settings.LossAcceptedUntil = w.acceptedUntil.Load()
 	return &accepting
 }

@@ -37,6 +37,8 @@ type progress struct {
 	Delay    int64        `json:"delay,omitempty"`
 	Leading  bool         `json:"leading,omitempty"`
 	Leader   leaderStatus `json:"note,omitzero"`
+	// LookedAt is the least of its lanes'. It is 0 before cluster version 12.
+	LookedAt int64 `json:"looked_at,omitempty"`
 	// Lanes is empty if there is only the main lane, and otherwise begins with that.
 	Lanes []LaneStatus `json:"lanes,omitempty"`
 	// Gaps are as of Next, with those that have left the group. See v8_gaps.go.
@@ -125,6 +127,11 @@ func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, b
 func progressOfLanes(in *rulestate.State, id uint64, lanes []*rulestate.Group) progress {
 	g := rulestate.Whole(lanes)
 	p := progressOf(id, g)
+	for i, lane := range lanes {
+		if i == 0 || lane.LookedAt < p.LookedAt {
+			p.LookedAt = lane.LookedAt
+		}
+	}
 	if len(lanes) > 1 {
 		p.Lanes = codec.Convert(lanes, func(l *rulestate.Group) LaneStatus {
 			return LaneStatus{Members: l.Members, Revision: l.Revision, Last: l.Last, Next: l.Next}

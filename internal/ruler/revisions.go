@@ -136,7 +136,10 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 	if err := s.restAfterStall(state); err != nil {
 		return err
 	}
-	s.compareBeforeEdit(ctx, state)
+	s.lookBeforeEdit(ctx, state)
+	if now := s.state(); now != nil && now.Next == state.Next && now.Revision == state.Revision && now.Members.Sum() == state.Members.Sum() {
+		state = now // It may have more alerts to end.
+	}
 	end := min(s.source.EndedAt, s.Now())
 	if len(s.revisions) == 1 {
 		if err := s.endSeries(ctx, state, end); err != nil {

@@ -89,6 +89,7 @@ type world struct {
 	short      atomic.Pointer[tenant.ShortRecords]
 	// clocksStartAhead says that no log has seen the date leap forwards.
 	clocksStartAhead atomic.Bool
+	traces           atomic.Pointer[tenant.Traces]
 	// unfinalized says that the cluster is at the version of the last release.
 	unfinalized atomic.Bool
 	// unanchored has groups saved without an anchor, as they were before cluster version 11.

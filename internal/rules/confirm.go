@@ -39,6 +39,8 @@ type Confirmation struct {
 	Dependences *Dependences
 	// Suspects are the times at which records may be short, and can be made again. See short_records.go.
 	Suspects tenant.ShortRecords
+	// Deletions say which of those may differ for another reason.
+	Deletions tenant.Traces
 	// cutOff has the sources whose gaps have not aged since they fell silent, and cutOffThrough is Through for their series.
 	cutOff        []watermark.Trouble
 	cutOffThrough int64

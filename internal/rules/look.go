@@ -29,7 +29,8 @@ import (
 //   - A window is looked at only once its gaps are confirmed and no late write has reached it for as long, since half of a
 //     backlog could page falsely. A sender that keeps repeating an old point puts that off by longestPutOff at most.
 //   - A window is judged only by the definition that the rule had in it.
-//   - A look may be repeated. ALERTS tells it which spells have paged.
+//   - A look acts only on a difference that nothing but late points can explain. See look_view.go.
+//   - A look may be repeated. ALERTS tells it which spells have paged, and where that may be incomplete it only reports them.
 
 const (
 	longestPutOff = 10 * time.Minute
@@ -39,6 +40,8 @@ const (
 	// maxMadeUp bounds the failed windows of a rule that one look begins with. Such a rule may be close to a limit.
 	maxMadeUp    = 10
 	maxLookTries = 8
+	// maxAlertsWaits bounds the tries in which the readers of ALERTS wait for other lanes' looks.
+	maxAlertsWaits = 5
 )
 
 // A LookStore is a tenant's data and a lane's log, as a look sees them.
@@ -57,8 +60,11 @@ type LookPlan struct {
 	settled int64
 	// mayBeShort says that one was later than recorders wait.
 	mayBeShort bool
-	done       map[rulestate.RuleKey]bool
-	tries      map[rulestate.RuleKey]int
+	// isLast says that the revision is about to give way, so that no window has settled. Each alert's own gaps decide instead.
+	isLast      bool
+	alertsWaits int
+	done        map[rulestate.RuleKey]bool
+	tries       map[rulestate.RuleKey]int
 }
 
 // PlanLook returns the look that a lane is due, or nil. Points that are older than patience when they come are left alone.
@@ -71,8 +77,7 @@ func PlanLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, pati
 		p.settled = min(p.settled, w.Oldest-1)
 	}
 	for _, w := range ripe {
-		p.reached = watermark.Span{From: min(p.reached.From, max(w.Oldest, w.At-patience.Milliseconds())), To: w.At}
-		p.mayBeShort = p.mayBeShort || (w.At-w.Oldest > c.Span+c.Lateness && !wasAwaited(w))
+		p.add(w, c, patience, wasAwaited(w))
 	}
 	hasWaited := func(d time.Duration) bool { return len(ripe) > 0 && ripe[0].At <= through-d.Milliseconds() }
 	if hasWaited(longestPutOff) {
@@ -88,6 +93,15 @@ func PlanLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, pati
 	return p
 }
 
+// LastWrite returns when the last of its late writes came, or 0.
+func (p *LookPlan) LastWrite() int64 { return p.reached.To }
+
+// add takes the late writes in order.
+func (p *LookPlan) add(w watermark.LateWrite, c Confirmation, patience time.Duration, wasAwaited bool) {
+	p.reached = watermark.Span{From: min(p.reached.From, max(w.Oldest, w.At-patience.Milliseconds())), To: w.At}
+	p.mayBeShort = p.mayBeShort || (w.At-w.Oldest > c.Span+c.Lateness && !wasAwaited)
+}
+
 // mayMakeUp reports whether a rule has failed windows that are settled, and has had a result since.
 func mayMakeUp(r rulestate.Rule, state *rulestate.Group, settled int64) bool {
 	failed := r.Unjudged
@@ -97,12 +111,14 @@ func mayMakeUp(r rulestate.Rule, state *rulestate.Group, settled int64) bool {
 // A Look is one try of a LookPlan.
 type Look struct {
 	*LookPlan
-	Group       *Group
-	State       *rulestate.Group
-	External    External
-	Holes       Holes
-	Dependences *Dependences
-	// Floor is the first time at which no point can have expired or been deleted since.
+	Group    *Group
+	State    *rulestate.Group
+	External External
+	Holes    Holes
+	Confirmation
+	// AwaitsAlerts says that a lane whose ALERTS this one reads has yet to look at the same writes.
+	AwaitsAlerts bool
+	// Floor is the first time at which no point can have expired since.
 	Floor int64
 	// RevisedAt is when the group's revision was made, and EditedAt is as in an EarlyPass.
 	RevisedAt, EditedAt int64
@@ -125,12 +141,20 @@ func (l *Look) Run(ctx context.Context, store LookStore) (failure error) {
 	}
 	rules := slices.DeleteFunc(slices.Clone(l.Group.Rules), func(r *Rule) bool { return l.done[r.Key] || !r.In(l.State.Members) })
 	quiet := l.findQuiet(ctx, rules)
-	for _, r := range rules {
-		if ctx.Err() != nil {
-			return ctx.Err()
+	for _, readsAlerts := range []bool{false, true} {
+		if readsAlerts && (failure != nil || l.AwaitsAlerts) && l.alertsWaits < maxAlertsWaits && slices.ContainsFunc(rules, (*Rule).readsAlerts) {
+			l.alertsWaits++
+			return cmp.Or(failure, errLookUnfinished)
 		}
-		err := l.atRule(ctx, r, quiet[r])
-		l.done[r.Key], failure = err == nil, cmp.Or(failure, err)
+		for _, r := range rules {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if r.readsAlerts() == readsAlerts {
+				err := l.atRule(ctx, r, quiet[r])
+				l.done[r.Key], failure = err == nil, cmp.Or(failure, err)
+			}
+		}
 	}
 	if failure != nil || l.reached.To == 0 {
 		return failure
@@ -138,6 +162,36 @@ func (l *Look) Run(ctx context.Context, store LookStore) (failure error) {
 	op := l.op(0)
 	op.LookedAt = l.reached.To
 	return store.CommitLook(ctx, op)
+}
+
+// PlanLastLook is PlanLook for a revision that is about to give way, and so cannot wait for the writes to cease.
+func PlanLastLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, patience time.Duration) *LookPlan {
+	p := &LookPlan{reached: watermark.Span{From: math.MaxInt64}, settled: math.MaxInt64, isLast: true}
+	for _, w := range o.LateWrites.After(max(state.LookedAt, state.First)) {
+		p.add(w, c, patience, false)
+	}
+	if state.Last == 0 || p.reached.From > state.Last {
+		return nil
+	}
+	return p
+}
+
+// RunLast runs such a plan once, for the rules that do not last. The records that it cannot compare within a time count as short.
+func (l *Look) RunLast(ctx context.Context, store LookStore, lasting map[rulestate.RuleKey]bool, within time.Duration) (failure error) {
+	l.store, l.tries = store, map[rulestate.RuleKey]int{}
+	looking, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	rules := slices.DeleteFunc(slices.Clone(l.Group.Rules), func(r *Rule) bool { return lasting[r.Key] || !r.In(l.State.Members) })
+	quiet := l.findQuiet(looking, rules)
+	for _, r := range rules {
+		l.tries[r.Key] = triesOfAFailure
+		err := l.atRule(looking, r, quiet[r])
+		if err != nil && r.Recording {
+			err = l.atRecords(ctx, r, false)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return failure
 }
 
 // atRule gives an alerting rule up that keeps running out of time or room, or it would keep its lane from ever looking again.
@@ -174,7 +228,9 @@ func (l *Look) firstWindow(r *Rule, from int64) int64 {
 	if known.Definition == 0 {
 		from = max(from, l.RevisedAt)
 	}
-	if !r.readsOnlySenders(l.Dependences.Graph) { // The lane may have passed over the windows before its inputs began.
+	isOfRules := func(d dependence) bool { return d.recorded }
+	// The lane may have passed over the windows before its inputs began.
+	if !r.Recording && !r.readsOnlySenders(l.Dependences.Graph) && slices.ContainsFunc(l.Dependences.of(r, present), isOfRules) {
 		from = max(from, l.EditedAt)
 	}
 	return l.Group.WindowFrom(l.State.GroupID(), from)
@@ -191,13 +247,18 @@ func (l *Look) windowsOf(r *Rule, times watermark.Span) span {
 
 // lateWindows returns the windows of a rule whose result the late writes may have changed.
 func (l *Look) lateWindows(r *Rule) span {
-	graph := l.Dependences.Graph
-	readsSenders := slices.ContainsFunc(r.reads, func(s selector) bool { return !s.seesAlerts() || s.name == "" })
-	// An alert must not compare whole points with short records.
-	if !readsSenders || (!r.Recording && l.mayBeShort && !r.readsOnlySenders(graph)) {
-		return l.windowsOf(r, watermark.Span{})
+	times := watermark.Span{From: l.reached.From - l.Group.Ahead.Milliseconds(), To: l.reached.To}
+	// An alert must not compare whole points with short records that cannot be made again.
+	isBeyondAudit := func(s selector) bool {
+		return l.Dependences.Graph.seesRecorded(s) && (s.name == "" || s.fixed != 0 || s.reach+s.ahead > longestRecomputed)
 	}
-	return l.windowsOf(r, watermark.Span{From: l.reached.From - l.Group.Ahead.Milliseconds(), To: l.reached.To})
+	switch {
+	case len(r.reads) == 0, !r.Recording && l.mayBeShort && slices.ContainsFunc(r.reads, isBeyondAudit):
+		times = watermark.Span{}
+	case r.readsAlerts() && times.To != 0: // A spell that began among the late points may have fired after they came.
+		times.To = l.State.Last
+	}
+	return l.windowsOf(r, times)
 }
 
 // findQuiet returns the alerting rules that have no result in their late windows but the alerts that they had throughout.
@@ -206,9 +267,9 @@ func (l *Look) findQuiet(ctx context.Context, rules []*Rule) map[*Rule]bool {
 	var asked []*Rule
 	var requests []query.Request
 	for _, r := range rules {
-		if s := l.lateWindows(r); !r.Recording && !r.analysis.opaque && s.first <= s.last && s.last-s.first < maxWindowsAhead*l.interval() {
+		if s := l.lateWindows(r); !r.Recording && !r.analysis.opaque && !r.readsAlerts() && s.first <= s.last && s.last-s.first < maxWindowsAhead*l.interval() {
 			asked = append(asked, r)
-			requests = append(requests, query.Request{Expr: r.Expr, Start: time.UnixMilli(s.first), End: time.UnixMilli(s.last), Step: l.Group.Interval})
+			requests = append(requests, query.Request{Expr: l.viewOf(r).Expr, Start: time.UnixMilli(s.first), End: time.UnixMilli(s.last), Step: l.Group.Interval})
 		}
 	}
 	quiet := map[*Rule]bool{}

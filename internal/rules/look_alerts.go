@@ -44,7 +44,11 @@ type pastSpell struct {
 // A rerun is the replay of one rule in a look.
 type rerun struct {
 	*Look
-	rule *Rule
+	rule   *Rule
+	view   pastView
+	checks *confirmer
+	// deleted has the deletedThrough of the alerts so far.
+	deleted map[string]int64
 	// asked are the windows in question.
 	asked  span
 	stored *query.Prepared
@@ -89,10 +93,11 @@ func (l *Look) replay(ctx context.Context, asked span, op rulestate.Look) error 
 		return fault{err}
 	}
 	n := &rerun{
+		view: l.viewOf(r), checks: l.confirmer(l.store, &Batch{}, l.Group, l.State.GroupID(), r, l.State.Last), deleted: map[string]int64{},
 		Look: l, rule: r, asked: asked, stored: stored, holes: holeJudge{Holes: l.Holes, store: l.store, rule: r, at: l.State.Last},
 		alerts: map[string]rulestate.Alert{}, open: map[string]*pastSpell{}, pagedAt: map[string]int64{},
 	}
-	if asked.first <= asked.last {
+	if asked.first <= asked.last && !n.view.isFalse {
 		if err := n.run(ctx); err != nil {
 			return err
 		}
@@ -106,27 +111,45 @@ func (l *Look) replay(ctx context.Context, asked span, op rulestate.Look) error 
 	if err := l.store.CommitLook(ctx, op); err != nil {
 		return err
 	}
+	if err := n.write(ctx, points, op.Unjudged); err != nil || isWhole {
+		return err
+	}
+	return errLookUnfinished
+}
+
+// write adds to ALERTS, and notes it if there is no room. The rule's unjudged windows are given.
+func (n *rerun) write(ctx context.Context, points []model.Series, unjudged watermark.Span) error {
+	isLeftOut := false
 	for some := range slices.Chunk(points, maxEarlyItems/10) {
-		if _, err := l.store.Write(ctx, some, func(model.Labels) Priority { return r.priority(l.Dependences.Graph) }); err != nil {
+		leftOut, err := n.store.Write(ctx, some, func(model.Labels) Priority { return n.rule.priority(n.Dependences.Graph) })
+		if err != nil {
 			return err
 		}
+		isLeftOut = isLeftOut || len(leftOut) > 0
 	}
-	if !isWhole {
-		return errLookUnfinished
+	if !isLeftOut {
+		return nil
 	}
-	return nil
+	op := n.op(n.rule.Key)
+	op.Unjudged, op.Unwritten = unjudged, watermark.Span{From: n.asked.first, To: n.State.Last}
+	return n.store.CommitLook(ctx, op)
 }
 
 // run goes on beyond the windows in question for as long as one of their spells does, or a missed one may have been followed by a page.
 func (n *rerun) run(ctx context.Context) error {
 	first := n.firstWindow(n.rule, n.asked.first-(n.rule.For+n.rule.KeepFiringFor).Milliseconds()-2*n.interval())
+	if n.isLast { // The gaps must be older than the results.
+		if _, err := n.checks.awaitAny(ctx, watermark.Span{From: first, To: n.State.Last}); err != nil {
+			return err
+		}
+	}
 	for ; first <= n.State.Last; first += lookPiece * n.interval() {
 		isMissed := func(s *pastSpell) bool { return !s.hasPaged }
 		if first > n.asked.last && len(n.alerts) == 0 && !slices.ContainsFunc(n.ended, isMissed) {
 			return nil
 		}
 		piece := span{n.rule, first, min(first+(lookPiece-1)*n.interval(), n.State.Last)}
-		results, hasResult, err := n.resultsIn(ctx, n.rule.Expr, piece, n.rule.analysis.opaque)
+		results, hasResult, err := n.resultsIn(ctx, n.view.Expr, piece, n.rule.analysis.opaque)
 		if err != nil {
 			return err
 		}
@@ -157,11 +180,43 @@ func (n *rerun) run(ctx context.Context) error {
 func (n *rerun) see(window int64, stored promql.Vector) {
 	n.seen = make(map[string]bool, len(stored))
 	for _, s := range stored {
-		key := string(model.FromPrometheus(labels.NewBuilder(s.Metric).Del(model.MetricName, "alertstate").Labels()))
+		key := storedKey(model.FromPrometheus(s.Metric))
 		if n.seen[key] = true; s.Metric.Get("alertstate") == "firing" {
 			n.pagedAt[key] = window
 		}
 	}
+}
+
+// storedKey returns what an alert has in common with its ALERTS. It may have an alertstate of its own, which that replaces.
+func storedKey[L ~string | ~[]byte](ls L) string {
+	return labelFilter{names: []string{model.MetricName, "alertstate"}}.project(model.Labels(ls))
+}
+
+// withoutDoubtful takes out the breaches that the lane did not have, and that may not be due to late points.
+func (n *rerun) withoutDoubtful(ctx context.Context, window int64, breaches map[string]rulestate.Alert) (map[string]rulestate.Alert, error) {
+	for key, a := range breaches {
+		_, goesOn := n.alerts[key]
+		isDoubtful := window > n.asked.last && !goesOn
+		if !isDoubtful && !n.seen[storedKey(key)] {
+			if _, known := n.deleted[key]; !known {
+				n.deleted[key] = n.checks.deletedThrough(n.rule, a.Labels)
+			}
+			isDoubtful = !n.isSettled(window) || window <= n.deleted[key]
+			if n.isLast && !isDoubtful {
+				wait, err := n.checks.await(ctx, watermark.Span{From: window, To: window}, a.Labels)
+				if isDoubtful = wait != nil; err != nil {
+					return nil, err
+				}
+			}
+		}
+		if isDoubtful {
+			delete(breaches, key)
+		}
+	}
+	starts := slices.DeleteFunc(n.rule.changesOf(breaches, rulestate.Rule{Alerts: n.alerts}, window), func(c alertChange) bool {
+		return c.effect != present || n.seen[storedKey(c.labels)]
+	})
+	return n.checks.withoutShortRecords(ctx, n.External, window, starts, breaches, n.alerts)
 }
 
 // advance moves the alerts on by a window's result.
@@ -172,10 +227,9 @@ func (n *rerun) advance(ctx context.Context, window int64, vector promql.Vector)
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(breaches, func(key string, _ rulestate.Alert) bool {
-		_, goesOn := n.alerts[key]
-		return (window > n.asked.last && !goesOn) || (!n.isSettled(window) && !n.seen[key])
-	})
+	if breaches, err = n.withoutDoubtful(ctx, window, breaches); err != nil {
+		return err
+	}
 	if breaches, err = n.holes.judge(ctx, window, breaches, n.alerts); err != nil {
 		return err
 	}
@@ -194,7 +248,7 @@ func (n *rerun) advance(ctx context.Context, window int64, vector promql.Vector)
 			continue
 		}
 		if n.open[key] == nil {
-			if annotated == nil && n.pagedAt[key] != window {
+			if annotated == nil && n.pagedAt[storedKey(key)] != window {
 				if annotated, err = n.rule.breaches(ctx, vector, &expander{store: n.store, external: n.External, at: window}); err != nil {
 					return err
 				}
@@ -212,7 +266,7 @@ func (n *rerun) isSettled(window int64) bool { return window+n.Group.Ahead.Milli
 // compare notes which of the spells ALERTS has in a window.
 func (n *rerun) compare(window int64) {
 	for key, s := range n.open {
-		if n.pagedAt[key] != window {
+		if n.pagedAt[storedKey(key)] != window {
 			s.unwritten = append(s.unwritten, window)
 			continue
 		}
@@ -244,12 +298,15 @@ func (n *rerun) fill(op *rulestate.Look) (points []model.Series, isWhole bool) {
 				return points, false
 			}
 		}
+		key := string(s.Labels)
+		mayHavePaged := s.FiredAt <= known.Unwritten.To && known.Unwritten.From < s.end
+		hasPagedSince := n.pagedAt[storedKey(key)] >= s.end || current[key].Firing() || known.Early[key].Window != 0
 		switch {
 		case s.hasPaged:
 		case s.end == 0:
 			op.Put = append(op.Put, s.Alert)
-		case s.Hole.Until == 0 && (n.pagedAt[string(s.Labels)] >= s.end || current[string(s.Labels)].Firing() || known.Early[string(s.Labels)].Window != 0):
-			s.Hole = rulestate.Hole{Until: s.end, Cause: rulestate.Late} // Its page would end the later one.
+		case s.Hole.Until == 0 && (mayHavePaged || hasPagedSince): // Its page would be a second one, or would end the later one.
+			s.Hole = rulestate.Hole{Until: s.end, Cause: rulestate.Late}
 			fallthrough
 		default:
 			op.Missed = append(op.Missed, rulestate.Transition{Alert: s.Alert, Window: s.end})

@@ -1,16 +1,11 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
-	"time"
 
-	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Records are never replaced, since failovers, retries and caches rely on the first value. So a look compares them with what
@@ -18,39 +13,34 @@ import (
 
 // atRecords marks a rule's records in its late windows that are short, and those that other rules make from them.
 func (l *Look) atRecords(ctx context.Context, r *Rule, mayCompare bool) error {
-	graph, id := l.Dependences.Graph, l.State.GroupID()
-	rules := l.Group.RecordersOf(r.Name)
-	readsSenders := func(r *Rule) bool {
-		return slices.ContainsFunc(r.reads, func(s selector) bool { return s.name == "" || (!s.seesAlerts() && !graph.seesRecorded(s)) })
+	graph, rules := l.Dependences.Graph, l.Group.RecordersOf(r.Name)
+	readsLate := func(r *Rule) bool {
+		return slices.ContainsFunc(r.reads, func(s selector) bool { return s.name == "" || !graph.seesRecorded(s) })
 	}
-	if r != rules[0] || l.reached.To == 0 || !slices.ContainsFunc(rules, readsSenders) {
+	if r != rules[0] || l.reached.To == 0 || !slices.ContainsFunc(rules, readsLate) {
 		return nil
 	}
-	// The windows that cannot be compared count as short, if a write was later than recorders wait.
-	reached := tenant.ShortRecord{Metric: r.Name, From: max(l.reached.From-l.Group.Ahead.Milliseconds(), l.State.Rule(r.Key).Since), To: min(l.reached.To, l.settled, l.State.Last)}
+	uncompared := tenant.ShortRecord{Metric: r.Name, From: max(l.reached.From-l.Group.Ahead.Milliseconds(), l.State.Rule(r.Key).Since), To: min(l.reached.To, l.settled, l.State.Last)}
 	s := l.lateWindows(r)
 	for _, other := range rules {
-		s.first = max(s.first, l.firstWindow(other, 0)+l.interval()) // The first window after a change may follow a seam.
+		s.first, s.last = max(s.first, l.firstWindow(other, 0)), max(s.last, l.lateWindows(other).last)
 	}
 	var short tenant.ShortRecords
-	if mayCompare && s.first <= s.last && !slices.ContainsFunc(rules, l.readsWhatItWrites) {
-		c := Confirmation{Dependences: l.Dependences}.confirmer(l.store, &Batch{}, l.Group, id, r, s.last)
-		a, err := c.audit(ctx, recorderGroup{Group: l.Group, id: id, rules: rules}, s.first, s.last, 0)
+	if mayCompare && s.first <= s.last {
+		differ, err := l.shortWindows(ctx, rules, s)
 		if err != nil && !isFault(err) {
 			return err
 		}
-		if l.Dependences.MaySkip {
-			a.missing = nil
-		}
-		if differ := slices.Concat(a.wrong, a.missing, a.surplus); len(differ) > 0 {
+		if len(differ) > 0 {
 			short = append(short, tenant.ShortRecord{Metric: r.Name, From: slices.Min(differ), To: slices.Max(differ)})
 		}
 		if err == nil {
-			reached.To = s.first - l.interval()
+			uncompared.To = s.first - l.interval()
 		}
 	}
-	if l.mayBeShort && reached.From <= reached.To {
-		short = append(short, reached)
+	// A last look leaves these to the lane's next, unless it has failed: the rule may not be there by then.
+	if l.mayBeShort && uncompared.From <= uncompared.To && !(l.isLast && mayCompare) {
+		short = append(short, uncompared)
 	}
 	if len(short) == 0 {
 		return nil
@@ -58,50 +48,33 @@ func (l *Look) atRecords(ctx context.Context, r *Rule, mayCompare bool) error {
 	return l.store.NoteShort(ctx, l.Dependences.withDerived(short, l.interval()))
 }
 
-// PlanLastLook is PlanLook for the records of a revision that is about to give way, and so cannot wait for the writes to cease.
-func PlanLastLook(o *watermark.Outlook, c Confirmation, state *rulestate.Group, patience time.Duration) *LookPlan {
-	p := &LookPlan{reached: watermark.Span{From: math.MaxInt64}, settled: math.MaxInt64}
-	for _, w := range o.LateWrites.After(max(state.LookedAt, state.First)) {
-		p.reached = watermark.Span{From: min(p.reached.From, max(w.Oldest, w.At-patience.Milliseconds())), To: w.At}
-		p.mayBeShort = p.mayBeShort || w.At-w.Oldest > c.Span+c.Lateness
-	}
-	if state.Last == 0 || p.reached.From > state.Last || !p.mayBeShort {
-		return nil
-	}
-	p.mayBeShort = false // The lane's next look deals with the windows that cannot be compared.
-	return p
-}
-
-// AtChangedRecords runs such a plan for the recorders that do not last. Those that it cannot compare within a time count as short.
-func (l *Look) AtChangedRecords(ctx context.Context, store LookStore, lasting map[rulestate.RuleKey]bool, within time.Duration) (failure error) {
-	l.store = store
-	comparing, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	for _, r := range l.Group.Rules {
-		if !r.Recording || lasting[r.Key] || !r.In(l.State.Members) {
-			continue
+// shortWindows returns those of a span in which a metric's records differ from what its rules give now. Where there may be
+// another reason for that, they count only if a write was later than recorders wait.
+func (l *Look) shortWindows(ctx context.Context, rules []*Rule, s span) ([]int64, error) {
+	g := recorderGroup{Group: l.Group, id: l.State.GroupID()}
+	c := l.confirmer(l.store, &Batch{}, l.Group, g.id, rules[0], s.last)
+	var doubtedThrough int64
+	for _, r := range rules {
+		view := l.viewOf(r)
+		g.rules = append(g.rules, view.Rule)
+		// The first window after a change may follow a seam.
+		doubtedThrough = max(doubtedThrough, l.firstWindow(r, 0), c.deletedThrough(r, nil))
+		if !r.readsOnlySenders(l.Dependences.Graph) { // The lane may have passed over the windows before its inputs began.
+			doubtedThrough = max(doubtedThrough, l.EditedAt+l.interval())
 		}
-		l.mayBeShort = false
-		if store.Guard(comparing, r, func(ctx context.Context) error { return l.atRecords(ctx, r, true) }) != nil {
-			l.mayBeShort = true
-			failure = cmp.Or(failure, l.atRecords(ctx, r, false))
+		if view.isRough || view.isFalse {
+			doubtedThrough = s.last
 		}
 	}
-	return failure
-}
-
-// readsWhatItWrites reports whether a recorder's result may now differ from its records only because those, or later ones, have been written.
-func (l *Look) readsWhatItWrites(r *Rule) bool {
-	if r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
-		return true
+	mayBeShort := l.mayBeShort && !l.isLast
+	if doubtedThrough >= s.last && !mayBeShort {
+		return nil, nil
 	}
-	graph, id := l.Dependences.Graph, l.State.GroupID()
-	later := l.Group.Rules[slices.Index(l.Group.Rules, r):]
-	return slices.ContainsFunc(r.reads, func(s selector) bool {
-		isLater := func(other *Rule) bool { return s.sees(other.Name, other.Recording) }
-		inCycle := func(other uint64) bool { return other != id && graph.InSameCycle(id, other) }
-		return slices.ContainsFunc(later, isLater) || slices.ContainsFunc(graph.records[s.name], inCycle)
-	})
+	a, err := c.audit(ctx, g, s.first, s.last, 0)
+	if l.Dependences.MaySkip {
+		a.missing = nil
+	}
+	return slices.DeleteFunc(slices.Concat(a.wrong, a.missing, a.surplus), func(window int64) bool { return window <= doubtedThrough && !mayBeShort }), err
 }
 
 // withDerived adds the records that are made from some short ones, which are an interval apart, directly or not.

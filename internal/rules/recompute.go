@@ -215,6 +215,9 @@ func (m *recomputation) recorded(ctx context.Context, g recorderGroup, windows r
 	}
 	if !found.isShort { // Any other window may have lost points since, and then its records are the better.
 		first, last := m.suspectIn(g.rules[0].Name, windows.first, windows.last)
+		for _, r := range g.rules {
+			first = max(first, m.deletedThrough(r, nil)+1)
+		}
 		windows.first, windows.last = g.WindowFrom(g.id, first), g.lastWindow(last)
 	}
 	found.first, found.last = windows.first, windows.last

@@ -313,10 +313,11 @@ func (w *Window) reportLeftOut() {
 		if n == 0 {
 			continue
 		}
+		isUnwritten := w.LooksAgain && !r.Recording
 		if i, changed := changeOf[r.Key]; changed {
-			w.changes[i].Error = r.seriesError(w.changes[i].Error, n)
+			w.changes[i].Error, w.changes[i].Unwritten = r.seriesError(w.changes[i].Error, n), isUnwritten
 		} else {
-			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n)})
+			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n), Unwritten: isUnwritten})
 		}
 	}
 	w.out.leftOut = nil

@@ -38,7 +38,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	deleter := deletion.New(deletion.Config{
 		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete, ClusterVersion: n.clusterVersion,
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Admit: n.losses.AdmitDeletion, Logger: n.cfg.Logger,
-		CheckUnshared: n.losses.CheckUnshared,
+		CheckUnshared: n.losses.CheckUnshared, Now: n.time.Latest,
 		EvaluatedThrough: func(ctx context.Context, id string) int64 {
 			return min(n.time.Latest().UnixMilli(), n.watermarkBy(watermarks)(ctx, id))
 		},

@@ -12,4 +12,6 @@ type Deletions struct {
 	Last uint64 `json:"last"`
 	// Through is the latest window of which one may have deleted what rules had written.
 	Through int64 `json:"through"`
+	// Traces are kept from cluster version 12.
+	Traces Traces `json:"traces,omitempty"`
 }

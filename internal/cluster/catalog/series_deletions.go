@@ -1,6 +1,10 @@
 package catalog
 
-import "context"
+import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
 
 // A BeginDeletion precedes a deletion of series, from cluster version 10.
 type BeginDeletion struct {
@@ -8,6 +12,8 @@ type BeginDeletion struct {
 	Tenant string `json:"tenant"`
 	// Asked, from cluster version 12, says that no retention rule made it.
 	Asked bool `json:"asked,omitempty"`
+	// Trace goes with Asked.
+	Trace *tenant.Trace `json:"trace,omitempty"`
 	// Repeats, from cluster version 12, is set if the deletion was made in another cluster, and is the run that repeats it.
 	Repeats *Run `json:"repeats,omitempty"`
 	// OfCopy goes with Repeats, and says that the tenant must be a standby. Otherwise it must not.
@@ -50,6 +56,9 @@ func (s *state) beginDeletion(c BeginDeletion) error {
 	d.Steps, d.Last = d.Steps+1, c.ID
 	if c.Asked {
 		d.Asked++
+	}
+	if c.Trace != nil {
+		d.Traces = d.Traces.With(*c.Trace)
 	}
 	return s.setTenant(c.Tenant, record)
 }

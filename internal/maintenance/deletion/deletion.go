@@ -58,6 +58,8 @@ type Config struct {
 	Bucket bucket.Bucket
 	// MayDelete reports whether there is evidence that no copy of the cluster shares the bucket. See blockstore.Claim.
 	MayDelete func() bool
+	// Now dates the traces of deletions. Without it they leave none.
+	Now func() time.Time
 	// EvaluatedThrough returns a time after which a tenant's rules have finished no window, or 0 if it knows none.
 	EvaluatedThrough func(ctx context.Context, tenant string) int64
 	// Admit is losses.Service.AdmitDeletion.
@@ -200,6 +202,9 @@ func (s *Service) RepeatDeletion(ctx context.Context, d shard.Deletion, by *cata
 	return s.deleteSeries(ctx, d, catalog.BeginDeletion{Repeats: by, OfCopy: by != nil && ofCopy})
 }
 
+// deletionTakes is longer than a deletion takes to reach every partition that has a leader. Without one, no rule is evaluated.
+const deletionTakes = 30 * time.Second
+
 func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin catalog.BeginDeletion) error {
 	if err := d.Check(); err != nil {
 		return err
@@ -223,6 +228,9 @@ func (s *Service) deleteSeries(ctx context.Context, d shard.Deletion, begin cata
 		return err
 	}
 	begin.ID, begin.Tenant, begin.Asked = d.ID, t.ID, d.Rule == nil && !s.cfg.ClusterVersion().WritesV11()
+	if begin.Asked && s.cfg.Now != nil {
+		begin.Trace = new(tenant.NewTrace(d.Selectors, d.MaxT, s.cfg.Now().Add(deletionTakes).UnixMilli()))
+	}
 	epochs, err := s.cfg.Catalog.BeginDeletion(ctx, begin)
 	if err != nil {
 		return err

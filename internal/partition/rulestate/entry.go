@@ -166,7 +166,7 @@ func (c Change) toProto() *rulestatepb.Change {
 	return &rulestatepb.Change{
 		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Results: c.Results.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
 		Drop: codec.Convert(c.Drop, bytesOf), Appeared: codec.Convert(c.Appeared, bytesOf), Vanished: codec.Convert(c.Vanished, bytesOf),
-		Unjudged: c.Unjudged,
+		Unjudged: c.Unjudged, Unwritten: c.Unwritten,
 	}
 }
 
@@ -174,7 +174,7 @@ func (d *decoder) change(m *rulestatepb.Change) Change {
 	return Change{
 		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Results: resultsFromProto(m.Results), Put: codec.Convert(m.Put, d.alert),
 		Drop: codec.Convert(m.Drop, d.labels), Appeared: codec.Convert(m.Appeared, d.labels), Vanished: codec.Convert(m.Vanished, d.labels),
-		Unjudged: m.Unjudged,
+		Unjudged: m.Unjudged, Unwritten: m.Unwritten,
 	}
 }
 

@@ -24,6 +24,8 @@ type Look struct {
 	// Unjudged replaces the rule's, and LookedAt raises the lane's.
 	Unjudged watermark.Span
 	LookedAt int64
+	// Unwritten is added to the rule's.
+	Unwritten watermark.Span
 }
 
 func (l Look) apply(s *State) bool {
@@ -40,6 +42,7 @@ func (l Look) apply(s *State) bool {
 			s.outbox.resolve(g.Tenant, s.outbox.open(&g, r.Key, t.Alert), t.Window)
 		}
 		r.Alerts, r.Unjudged = s.changeAlerts(&g, r, Change{Put: l.Put}), l.Unjudged
+		r.noteUnwritten(l.Unwritten)
 	}
 	s.groups[g.ID] = &g
 	return true
@@ -48,6 +51,19 @@ func (l Look) apply(s *State) bool {
 // noteUnjudged adds a window to those in which the rule could not be evaluated.
 func (r *Rule) noteUnjudged(window int64) {
 	r.Unjudged = watermark.Span{From: cmp.Or(r.Unjudged.From, window), To: window}
+}
+
+// unwrittenKept, in milliseconds, is how long after such windows the next ones begin a span of their own.
+const unwrittenKept = 2 * 3_600_000
+
+func (r *Rule) noteUnwritten(more watermark.Span) {
+	switch {
+	case more.To == 0:
+	case r.Unwritten.To+unwrittenKept < more.From:
+		r.Unwritten = more
+	default:
+		r.Unwritten = watermark.Span{From: min(r.Unwritten.From, more.From), To: max(r.Unwritten.To, more.To)}
+	}
 }
 
 // define keeps the rule's past windows from being judged by another definition than they had.
@@ -61,6 +77,7 @@ func (l Look) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Look{Look: &rulestatepb.Look{
 		Group: l.Group, Revision: l.Revision, Expect: l.Expect, Members: l.Members, Rule: uint64(l.Rule), LookedAt: l.LookedAt,
 		Missed: codec.Convert(l.Missed, Transition.toProto), Put: codec.Convert(l.Put, Alert.toProto), Unjudged: spanToProto(l.Unjudged),
+		Unwritten: spanToProto(l.Unwritten),
 	}}}
 }
 
@@ -68,5 +85,6 @@ func (d *decoder) look(m *rulestatepb.Look) Look {
 	return Look{
 		Group: m.Group, Revision: m.Revision, Expect: m.Expect, Members: m.Members, Rule: RuleKey(m.Rule), LookedAt: m.LookedAt,
 		Missed: codec.Convert(m.Missed, d.transition), Put: codec.Convert(m.Put, d.alert), Unjudged: spanFromProto(m.Unjudged),
+		Unwritten: spanFromProto(m.Unwritten),
 	}
 }

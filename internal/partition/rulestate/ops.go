@@ -142,6 +142,8 @@ type Change struct {
 	Results Results
 	// Unjudged says that an alerting rule had no result, for a reason that may pass.
 	Unjudged bool
+	// Unwritten says that some of its ALERTS were left out.
+	Unwritten bool
 }
 
 func (a Advance) apply(s *State) bool {
@@ -169,6 +171,9 @@ func (a Advance) apply(s *State) bool {
 				}
 				if c.Unjudged {
 					r.noteUnjudged(a.Window)
+				}
+				if c.Unwritten {
+					r.noteUnwritten(watermark.Span{From: a.Window, To: a.Window})
 				}
 				r.Results = cmp.Or(c.Results, r.Results)
 				r.Alerts = s.changeAlerts(&g, r, c)

@@ -119,6 +119,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 	return &rulestatepb.Rule{
 		Key: uint64(r.Key), Name: r.Name, First: r.First, Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
 		Results: r.Results.toProto(), Definition: r.Definition, DefinedAt: r.DefinedAt, Unjudged: spanToProto(r.Unjudged),
+		Unwritten: spanToProto(r.Unwritten),
 		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
 			m := a.toProto()
 			m.Page = a.page
@@ -136,6 +137,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 	r := Rule{Key: RuleKey(m.Key), Name: m.Name, First: m.First, Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
 	r.Results, r.Definition, r.DefinedAt, r.Unjudged = resultsFromProto(m.Results), m.Definition, m.DefinedAt, spanFromProto(m.Unjudged)
+	r.Unwritten = spanFromProto(m.Unwritten)
 	if len(m.Alerts) > 0 {
 		r.Alerts = make(map[string]Alert, len(m.Alerts))
 	}

@@ -106,6 +106,8 @@ type Rule struct {
 	DefinedAt  int64
 	// Unjudged spans the windows of an alerting rule that are to be looked at again, since it had no result in them.
 	Unjudged watermark.Span
+	// Unwritten spans its latest windows in which ALERTS may lack an alert that has paged, for lack of room.
+	Unwritten watermark.Span
 }
 
 // spent reports whether a rule is retired and has nothing left to keep.

@@ -964,6 +964,7 @@ type Change struct {
 	Results *Results `protobuf:"bytes,12,opt,name=results,proto3" json:"results,omitempty"`
 	// From cluster version 12.
 	Unjudged      bool `protobuf:"varint,50,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unwritten     bool `protobuf:"varint,51,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *Change) GetResults() *Results {
 func (x *Change) GetUnjudged() bool {
 	if x != nil {
 		return x.Unjudged
+	}
+	return false
+}
+
+func (x *Change) GetUnwritten() bool {
+	if x != nil {
+		return x.Unwritten
 	}
 	return false
 }
@@ -1690,6 +1698,7 @@ type Look struct {
 	Put           []*Alert      `protobuf:"bytes,7,rep,name=put,proto3" json:"put,omitempty"`
 	Unjudged      *Span         `protobuf:"bytes,8,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	LookedAt      int64         `protobuf:"varint,9,opt,name=looked_at,json=lookedAt,proto3" json:"looked_at,omitempty"`
+	Unwritten     *Span         `protobuf:"bytes,10,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1785,6 +1794,13 @@ func (x *Look) GetLookedAt() int64 {
 		return x.LookedAt
 	}
 	return 0
+}
+
+func (x *Look) GetUnwritten() *Span {
+	if x != nil {
+		return x.Unwritten
+	}
+	return nil
 }
 
 // RecordAhead precedes the writing of points for windows that a group has yet to evaluate. It needs cluster version 3.
@@ -3241,6 +3257,7 @@ type Rule struct {
 	Definition    uint64 `protobuf:"fixed64,50,opt,name=definition,proto3" json:"definition,omitempty"`
 	DefinedAt     int64  `protobuf:"varint,51,opt,name=defined_at,json=definedAt,proto3" json:"defined_at,omitempty"`
 	Unjudged      *Span  `protobuf:"bytes,52,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unwritten     *Span  `protobuf:"bytes,53,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3369,6 +3386,13 @@ func (x *Rule) GetDefinedAt() int64 {
 func (x *Rule) GetUnjudged() *Span {
 	if x != nil {
 		return x.Unjudged
+	}
+	return nil
+}
+
+func (x *Rule) GetUnwritten() *Span {
+	if x != nil {
+		return x.Unwritten
 	}
 	return nil
 }
@@ -3715,7 +3739,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aleaving\x18\x06 \x03(\x06R\aleaving\"0\n" +
 	"\x04Debt\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\fR\x05error\"\xa9\x02\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\xc7\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\fR\x05error\x12+\n" +
@@ -3725,7 +3749,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bvanished\x18\x06 \x03(\fR\bvanished\x12)\n" +
 	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x125\n" +
 	"\aresults\x18\f \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\x12\x1a\n" +
-	"\bunjudged\x182 \x01(\bR\bunjudged\"C\n" +
+	"\bunjudged\x182 \x01(\bR\bunjudged\x12\x1c\n" +
+	"\tunwritten\x183 \x01(\bR\tunwritten\"C\n" +
 	"\aResults\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
@@ -3774,7 +3799,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12.\n" +
-	"\x05hides\x18\x18 \x01(\v2\x18.tidemark.rulestate.SpanR\x05hides\"\xb6\x02\n" +
+	"\x05hides\x18\x18 \x01(\v2\x18.tidemark.rulestate.SpanR\x05hides\"\xee\x02\n" +
 	"\x04Look\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -3784,7 +3809,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06missed\x18\x06 \x03(\v2\x1e.tidemark.rulestate.TransitionR\x06missed\x12+\n" +
 	"\x03put\x18\a \x03(\v2\x19.tidemark.rulestate.AlertR\x03put\x124\n" +
 	"\bunjudged\x18\b \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\x12\x1b\n" +
-	"\tlooked_at\x18\t \x01(\x03R\blookedAt\"l\n" +
+	"\tlooked_at\x18\t \x01(\x03R\blookedAt\x126\n" +
+	"\tunwritten\x18\n" +
+	" \x01(\v2\x18.tidemark.rulestate.SpanR\tunwritten\"l\n" +
 	"\vRecordAhead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06expect\x18\x02 \x01(\x03R\x06expect\x12/\n" +
@@ -3897,7 +3924,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05names\x18\x13 \x03(\x06R\x05names\x12#\n" +
 	"\rdoubted_until\x18\x18 \x01(\x03R\fdoubtedUntil\x12)\n" +
 	"\x10provisional_from\x18\x1e \x01(\x03R\x0fprovisionalFrom\x12\x1b\n" +
-	"\tlooked_at\x182 \x01(\x03R\blookedAt\"\xe2\x03\n" +
+	"\tlooked_at\x182 \x01(\x03R\blookedAt\"\x9a\x04\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -3916,7 +3943,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"definition\x12\x1d\n" +
 	"\n" +
 	"defined_at\x183 \x01(\x03R\tdefinedAt\x124\n" +
-	"\bunjudged\x184 \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\"\xce\x04\n" +
+	"\bunjudged\x184 \x01(\v2\x18.tidemark.rulestate.SpanR\bunjudged\x126\n" +
+	"\tunwritten\x185 \x01(\v2\x18.tidemark.rulestate.SpanR\tunwritten\"\xce\x04\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -4038,33 +4066,35 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	16, // 32: tidemark.rulestate.Look.missed:type_name -> tidemark.rulestate.Transition
 	11, // 33: tidemark.rulestate.Look.put:type_name -> tidemark.rulestate.Alert
 	14, // 34: tidemark.rulestate.Look.unjudged:type_name -> tidemark.rulestate.Span
-	19, // 35: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	26, // 36: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	36, // 37: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	38, // 38: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	26, // 39: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	35, // 40: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	24, // 41: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	33, // 42: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
-	31, // 43: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
-	13, // 44: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
-	34, // 45: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
-	10, // 46: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	37, // 47: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	19, // 48: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	4,  // 49: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
-	11, // 50: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	16, // 51: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	10, // 52: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	9,  // 53: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	14, // 54: tidemark.rulestate.Rule.unjudged:type_name -> tidemark.rulestate.Span
-	39, // 55: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	12, // 56: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	14, // 35: tidemark.rulestate.Look.unwritten:type_name -> tidemark.rulestate.Span
+	19, // 36: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	26, // 37: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	36, // 38: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	38, // 39: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	26, // 40: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	35, // 41: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	24, // 42: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	33, // 43: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	31, // 44: tidemark.rulestate.Snapshot.turns:type_name -> tidemark.rulestate.Turn
+	13, // 45: tidemark.rulestate.Snapshot.outages:type_name -> tidemark.rulestate.Outages
+	34, // 46: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	10, // 47: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	37, // 48: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	19, // 49: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	4,  // 50: tidemark.rulestate.Group.paces:type_name -> tidemark.rulestate.Pace
+	11, // 51: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	16, // 52: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	10, // 53: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	9,  // 54: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	14, // 55: tidemark.rulestate.Rule.unjudged:type_name -> tidemark.rulestate.Span
+	14, // 56: tidemark.rulestate.Rule.unwritten:type_name -> tidemark.rulestate.Span
+	39, // 57: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	12, // 58: tidemark.rulestate.Page.hole:type_name -> tidemark.rulestate.Hole
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
