@@ -60,6 +60,6 @@ Those alerts all fire. A rule without a result costs what it did.
 ## What is left
 
 - After 105 s a late host still looks dead, and pages ([E511](bugs/e511-a-host-that-is-late-for-longer-than.md)). A gap does not yet age from its series' last late write.
-- A breach is not made up for a rule whose own definition has been edited since, nor for an alert on records after a gap of over 105 s.
+- A breach is not made up for a rule that is edited before its samples come, nor for an alert on records after a gap of over 105 s. [What a look may blame](what-a-look-may-blame.md) has the faults of its first version.
 - One gap still delays two kinds of alert about other series, despite [feeds](feeds.md). A point that is much earlier than its step says is not awaited ([G200](bugs/g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)).
 - The audit's own limits: [E518](bugs/e518-a-short-record-can-still-page.md).

@@ -59,7 +59,6 @@ func TestNothingUnrelatedCostsALateBreachItsPageOrMarksWholeRecords(t *testing.T
 	for name, unrelated := range map[string]func(*world){
 		"a deletion": func(w *world) { w.deleteSeries("unrelated", 0, 190) },
 		"one by a label": func(w *world) {
-			w.deleteSeries(`load{host="z"}`, 0, 190)
 			w.deleteSeries(`unrelated{host="c"}`, 0, 190)
 		},
 		"one of an old time":  func(w *world) { w.deleteSeries(`{job=~".+"}`, -2000, -1000) },
@@ -77,6 +76,15 @@ func TestNothingUnrelatedCostsALateBreachItsPageOrMarksWholeRecords(t *testing.T
 			assert.Empty(t, w.shortRecords(), name)
 		})
 	}
+}
+
+func TestTheDeletionOfAnotherHostCostsALateBreachNoPage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withALateBreach(t, hot)
+		w.runTo(190)
+		w.deleteSeries(`{host="a"}`, 0, 190)
+		assert.Contains(t, w.runTo(600), `Hot{host="c"} fires`)
+	})
 }
 
 // Host a's alerts and records differ from what its windows give now, but not for any late point.
@@ -108,12 +116,12 @@ func TestALookBlamesLatePointsForNoOtherDifference(t *testing.T) {
 func TestALookPagesNoAlertAgainThatItCannotFindInAlerts(t *testing.T) {
 	for name, rule := range map[string]string{"no room": `{alert: Once, expr: other > 5}`, "a label": `{alert: Once, expr: other > 5, labels: {alertstate: own}}`} {
 		bubble.Test(t, func(t *testing.T) {
-			w := withALateBreach(t, strings.Replace(rule, "other", "max_over_time(other[20s])", 1)+", "+hot)
-			w.fail("max_series", name == "no room")
+			w := withALateBreach(t, rule+", "+hot)
+			w.fail("headroom", name == "no room")
 			pages := w.runTo(400)
 			w.failUnseen("unrelated", 90, 91, 410)
 			pages += w.runTo(900)
-			assert.Equal(t, 1, strings.Count(pages, "a: Once{")/2, pages)
+			assert.Equal(t, 2, strings.Count(pages, "a: Once{"), pages) // It fires and is resolved.
 			assert.Equal(t, 1, strings.Count(pages, `a: Hot{host="c"} fires`), pages)
 		})
 	}

@@ -21,7 +21,7 @@ A recorder may have written ahead of the watermark, without the points of a host
 The first try went only by the gaps that had been confirmed. The test still failed, since a gap does age while a source is merely silent.
 Keeping former rules in memory for the look was not built: a failover loses them, and the first and last windows of a revision are not known exactly.
 
-A mark is still made without a comparison where the rule is really gone: the points come after the edit and later than `confirm_seconds`, or the partition has had a new leader since they came.
+A mark is [still made](g304-one-old-sample-marks-right-records.md) without a comparison where the rule is really gone: the points come after the edit and later than `confirm_seconds`, or the partition has had a new leader since they came.
 
 ## The tests
 
