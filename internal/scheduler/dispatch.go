@@ -32,7 +32,7 @@ func (q *Queue) lock() {
 		q.allowance.advance(q.now, q.scheduler.machine)
 	}
 	if q.foreground.recent < seldom {
-		q.idleAt = q.now
+		q.idleAt, q.silentAt = q.now, q.now
 	}
 	if q.now-q.prunedAt > usualPeriod {
 		q.prunedAt = q.now
@@ -130,6 +130,8 @@ func (q *Queue) release(p Permit, correction time.Duration) {
 	q.used.Add(-p.size)
 	if p.inExcess {
 		q.excess.held -= p.size
+	} else if q.excess != nil {
+		q.drain.note(p.size, q.now)
 	}
 	if correction != 0 {
 		q.charge(p.flow, correction)

@@ -14,6 +14,7 @@ import (
 //   - Its window widens only while the delay is under spareDelay, and never beyond twice what it has lately used.
 //   - It is never below the guarantee of SurgingWrite.
 //   - A tenant with a backlog keeps its usual rate and a quarter more, which are no excess. So it always catches up.
+//     After an outage that is its rate from before, and after a start its part by the series that it has.
 //
 // See journal/spare-capacity.md.
 
@@ -26,6 +27,8 @@ const (
 	keptRate, floodRate = 1.25, 8
 	// A flood that is getting less than starved takes turns with the backlogs, which could otherwise shut it out.
 	starved = seldom / 16
+	// For backlogTime after a start or an outage, a tenant that has written before is taken to have a backlog, and not to flood.
+	backlogTime = 3 * time.Minute
 	// shortWriteWait is when a flood's write is refused on a node that has little to spare.
 	shortWriteWait = 1500 * time.Millisecond
 )
@@ -72,20 +75,25 @@ func (q *Queue) tierOf(f *flow) tier {
 		return backlogTier
 	case !q.isSurging(f) || f.recent < keptRate*f.beforeSurge:
 		return usualTier
-	case f.recent < floodRate*f.beforeSurge+starved:
+	case f.recent < floodRate*f.beforeSurge+starved || q.hasReturned(f):
 		return backlogTier
 	}
 	return floodTier
 }
 
-// isInExcess is false just after a start or a silence, when no rate is usual yet.
+// isInExcess is false just after a start or a silence for a flow of which no rate is known.
 func (q *Queue) isInExcess(f *flow) bool {
-	return q.excess != nil && !f.Background && q.now-q.idleAt > settleTime && q.tierOf(f) != usualTier
+	return q.excess != nil && !f.Background && (q.now-q.idleAt > settleTime || q.hasReturned(f)) && q.tierOf(f) != usualTier
+}
+
+// hasReturned reports whether a flow that has written before is back after an outage, with whatever backlog it has.
+func (q *Queue) hasReturned(f *flow) bool {
+	return q.now-q.silentAt < backlogTime && f.rateOnReturn > 0
 }
 
 // excessPlaces is writePlaces for a flow that is in excess.
 func (s *Scheduler) excessPlaces(q *Queue) int64 {
-	e, had := q.excess, max(1, min(s.machine.Had(), float64(s.Cores())))
+	e, had := q.excess, s.coresHad()
 	e.advance(q.now, s.machine.Delay(), SurgingWrite.terms().guarantee*had*bytesPerCore, float64(s.Cores())*bytesPerCore)
 	window := min(e.window, s.window(SurgingWrite, 1)*bytesPerCore)
 	return min(q.used.Load()-e.held+int64(window), q.cfg.Room()/4*3)

@@ -61,6 +61,32 @@ func TestATenantWithABacklogKeepsItsUsualRateBesideAFlood(t *testing.T) {
 	})
 }
 
+// Thirty tenants are silent for a minute, and then offer six times their rate for as long as the test lasts (E536).
+func TestABacklogAfterAnOutageGetsWhatIsSpareAndNoLessThanItsUsualRate(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		m.run(600, tenants(30, 1, megabyte/2)...)
+		m.run(600)
+		backlog, prompt := tenants(30, 3, megabyte), load{tenant: "prompt", requests: 1, bytes: 10 << 10}
+		m.run(100, backlog...)
+		for range 10 {
+			m.run(100, append(backlog, prompt)...)
+			require.Less(t, time.Duration(m.delay.Load()), 50*time.Millisecond)
+			require.Greater(t, m.total(), 100*m.speed*9/10)
+		}
+	})
+	grind(t, 100*megabyte, func(m *mill) {
+		large := load{tenant: "large", requests: 20, bytes: megabyte / 4}
+		m.idling = 3 * tick
+		m.run(1000, large)
+		m.run(600)
+		m.noise, large.requests = 100, 60
+		for range 20 {
+			m.run(100, large)
+			require.Greater(t, m.done["large"], 100*5*megabyte*7/10, "the excess has room for a fifth, whatever else keeps the node busy")
+		}
+	})
+}
+
 // The node stands still for three seconds in the middle of a flood.
 func TestOnlyAFloodIsRefusedForItsQueueAndWithinTwoSeconds(t *testing.T) {
 	withCores(t, 1, func(n node) {

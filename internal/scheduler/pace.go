@@ -118,6 +118,9 @@ func (q *Queue) noteClaim(f *flow) {
 	f.lastUsual = f.usual
 	if q.now >= f.surgingUntil && f.recent <= 2*f.usual {
 		f.beforeSurge = f.usual
+		if q.now < f.returningUntil {
+			f.beforeSurge = max(f.usual, f.rateOnReturn/2)
+		}
 	}
 }
 

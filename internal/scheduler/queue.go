@@ -91,9 +91,10 @@ type Queue struct {
 	blocked  map[*flow]struct{}
 	waiting  int
 	arrivals uint64
-	// idleAt is when the Queue last had had no foreground work for a while.
-	idleAt   time.Duration
-	standing standing
+	// silentAt is when the Queue last had had no foreground work for a while. idleAt is later if claims have had to wait since.
+	silentAt, idleAt time.Duration
+	standing         standing
+	drain            drain
 	// allowance is nil unless the Queue has a fixed share of the cores.
 	allowance *allowance
 	// excess is nil but for the Queue of writes, and assurance but for that of dashboards.

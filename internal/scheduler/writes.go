@@ -90,7 +90,7 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 	if q.isInExcess(f) {
 		return s.excessPlaces(q)
 	}
-	places := q.excess.held + int64(s.window(LiveWrite, 1)*bytesPerCore)
+	places := q.excess.held + int64(s.livePlaces(q))
 	if f.Background {
 		places = int64(s.window(Bulk, 1) * bytesPerCore)
 	}

@@ -167,6 +167,23 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 	})
 }
 
+// Each tenant is too small to surge, and together they bring twice what the node can take (A42, T295).
+func TestANodeThatIsTooSmallAdmitsOnlyWhatItFinishesInTime(t *testing.T) {
+	grind(t, megabyte, func(m *mill) {
+		fleet, stored := tenants(2000, 1, 100<<10), 0
+		for turn := range 600 {
+			if turn%20 == 0 {
+				m.delay.Store(int64(time.Millisecond))
+			}
+			m.run(1, fleet[turn%100*20:][:20]...)
+			if stored += m.total(); turn > 200 {
+				require.Less(t, m.longest, 25, "after %d ticks", turn)
+			}
+		}
+		require.Greater(t, stored, 600*m.speed*9/10)
+	})
+}
+
 func TestAllBackfillTogetherLeavesHalfToLiveData(t *testing.T) {
 	grind(t, 0, func(m *mill) {
 		history := tenants(20, 200, megabyte)

@@ -21,6 +21,9 @@ const (
 	// Marking takes a quarter of the processors, and on a full node that is when queues grow. So as the pressure on
 	// them rises from busyFrom to busyAt, garbage may grow from the size of what is live to busyGarbage times that.
 	busyFrom, busyAt, busyGarbage = 0.3, 0.6, 4
+	// An outage's backlog raises both the pressure and what is live. So that garbage takes a node to rushGrowth times
+	// its usual size at most, which is an average over usualPeriod.
+	rushGrowth, usualPeriod = 1.3, 2 * time.Minute
 	// A node of hugeFrom or more has its heap in huge pages, up to half of its memory and hugeHeap. A smaller one cannot
 	// spare the untouched parts of such pages.
 	hugeFrom, hugeHeap = 1 << 30, 4 << 30
@@ -38,6 +41,9 @@ type Gauge struct {
 	pressure    float64
 	percent     int64
 	collectedAt time.Time
+	// usual is the footprint with its garbage, as of averagedAt.
+	usual      float64
+	averagedAt time.Time
 }
 
 // Within returns a Gauge for a limit.
@@ -45,7 +51,7 @@ func Within(limit int64) *Gauge {
 	if limit >= hugeFrom {
 		preferHugePages(min(limit/2, hugeHeap))
 	}
-	g := &Gauge{limit: limit, collectedAt: time.Now()}
+	g := &Gauge{limit: limit, collectedAt: time.Now(), usual: float64(limit / 4), averagedAt: time.Now()}
 	g.Measure()
 	return g
 }
@@ -65,8 +71,15 @@ func (g *Gauge) SetPressure(pressure float64) { g.pressure = pressure }
 // garbagePercent is how much garbage may gather, beside so many live bytes. A busy node takes it only from the first half of its limit.
 func (g *Gauge) garbagePercent(live int64) int64 {
 	busy := min(max((g.pressure-busyFrom)/(busyAt-busyFrom), 0), 1)
-	garbage := max(min(roomyHeap, g.limit/32), min(int64(busy*busyGarbage*float64(live)), g.limit/2-g.Used()))
+	room := min(g.limit/2, int64(rushGrowth*g.usual)) - g.Used()
+	garbage := max(min(roomyHeap, g.limit/32), min(int64(busy*busyGarbage*float64(live)), room))
 	return max(100, 100*garbage/max(live, 16<<20))
+}
+
+// noteSize takes the size that the process will have just before its next collection.
+func (g *Gauge) noteSize(bytes int64, now time.Time) {
+	weight := min(1, now.Sub(g.averagedAt).Seconds()/usualPeriod.Seconds())
+	g.usual, g.averagedAt = g.usual+weight*(float64(bytes)-g.usual), now
 }
 
 // Measure returns the footprint. It also tells the garbage collector how much of the limit is
@@ -86,6 +99,7 @@ func (g *Gauge) Measure() int64 {
 		debug.SetGCPercent(int(p))
 	}
 	g.used.Store(u.runtime + u.outside)
+	g.noteSize(g.Used()+u.live*g.percent/100, time.Now())
 	return g.Used()
 }
 

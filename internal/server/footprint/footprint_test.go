@@ -38,8 +38,30 @@ func TestOnlyABusyNodeWithMemoryToSpareLetsMoreGarbageGather(t *testing.T) {
 		{16 * gib, gib / 32, 0, 1000},
 		{16 * gib, gib / 32, 1, 1000},
 	} {
-		g := Gauge{limit: c.limit, pressure: c.pressure}
+		g := Gauge{limit: c.limit, pressure: c.pressure, usual: float64(c.limit)}
 		g.used.Store(2 * c.live)
 		require.InDelta(t, c.percent, g.garbagePercent(c.live), 1, "%+v", c)
 	}
+}
+
+// The figures are about those of a node with a 24th of Harborlight, where requests that wait add to what is live (E536).
+func TestARushOfAMinuteDoesNotDoubleTheMemory(t *testing.T) {
+	const series, live, waiting = 2000 << 20, 1000 << 20, 700 << 20
+	g, now := Gauge{limit: 16 << 30}, time.Now()
+	resident := func(live int64) int64 {
+		g.used.Store(series + live)
+		size := g.Used() + live*g.garbagePercent(live)/100
+		now = now.Add(time.Second)
+		g.noteSize(size, now)
+		return size
+	}
+	calm := resident(live)
+	g.pressure = 1
+	for range 60 {
+		require.Less(t, resident(live+waiting), calm*8/5)
+	}
+	for range 120 {
+		resident(live)
+	}
+	require.EqualValues(t, 400, g.garbagePercent(live), "a node that stays busy gets all of its garbage")
 }
