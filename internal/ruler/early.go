@@ -37,6 +37,10 @@ type earlyWork struct {
 	restedAt time.Duration
 	// putOffAt is the monotonic time since which its passes have been put off, or zero. See early_places.go.
 	putOffAt time.Duration
+	// fedThrough is that of its last pass.
+	fedThrough int64
+	// outOfReach has the monotonic times until which some rules are left out. See out_of_reach.go.
+	outOfReach map[*query.Prepared]time.Duration
 }
 
 // mayBeDue reports whether a pass could be, going by the outlook of one of the tenant's partitions.
@@ -79,7 +83,8 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 // evaluateAround runs an early pass, if one is due, for a lane that is stalled. That may last
 // for days, and the alerts whose own series are whole should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
-	if now := s.cfg.Clock.Mono(); s.work.early.due(&s.outlook, now) && now >= s.work.early.restedAt && s.mayPassEarly() {
+	now := s.cfg.Clock.Mono()
+	if now >= s.work.early.restedAt && (s.hasBeenFed(ctx, state) || s.work.early.due(&s.outlook, now)) && s.mayPassEarly() {
 		s.evaluateEarly(ctx, state)
 	}
 }
@@ -98,6 +103,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	}
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting, pass.Successor = s.source.EndedAt, s.work.succession.Lasting, s.work.succession.Only
+	}
+	if pass.Waits = s.stalled || pass.InputsWritten != 0; pass.Waits {
+		work.fedThrough, pass.Suppliers = s.fedThrough(state), s.suppliers(state)
+		s.view = nil // It must have all that those have written.
 	}
 	hasWork, isPutOff := !s.readAhead(ctx, &pass), false
 	if hasWork {
@@ -138,7 +147,9 @@ func (s *step) planNextPass(pass *rules.EarlyPass, began time.Duration, isPutOff
 		work.limitDue = min(work.limitDue, max(s.confirmedAt(due), s.outlook.Limit))
 	}
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
-	work.restedAt = now + earlyRest*(now-began-s.askedForGaps)
+	if work.restedAt = now; !s.metOutOfReach { // The next pass will not wait for that.
+		work.restedAt += earlyRest * (now - began - s.askedForGaps)
+	}
 	work.retryAt, work.asleep = 0, false
 	if work.progress.Waiting() && !isPutOff {
 		work.retryAt = max(now+earlyRetry, work.restedAt)
@@ -152,6 +163,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	}
 	if s.stillAwaits(q.Expr) {
 		return nil, nil, errAwaitsRestore{}
+	}
+	if q.Outlook.AsksForLagging() && s.isOutOfReach(q.Expr) {
+		return nil, nil, waitf(WaitQuery, "%v", rules.ErrUnreadable)
 	}
 	purpose := "early pass of "
 	if q.Confirms != "" {
@@ -177,6 +191,9 @@ func (s *step) QueryRange(ctx context.Context, q rules.RangeQuery) (promql.Matri
 	}
 	if len(answer.Unreadable) > 0 && q.Outlook.AsksForOverdue() {
 		return nil, nil, rules.ErrUnreadable
+	}
+	if len(answer.Unreadable) > 0 && q.Outlook.AsksForLagging() {
+		s.noteOutOfReach(q.Expr)
 	}
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -69,6 +71,7 @@ type Scheduler struct {
 	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
 	unpaged        unpagedBook
+	rosters        *lru.Cache[rosterKey, *alertRoster]
 
 	looks                   atomic.Int64 // see maxLooks
 	passesInOtherTiers      atomic.Int64 // see maxEarlyPasses
@@ -81,7 +84,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), hasRoom: make(chan struct{}, 1), events: make(chan func(), maxRunning),
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, kept: map[model.Partition]keptGroups{},
-		time: clusterTime{clock: cfg.Clock},
+		time: clusterTime{clock: cfg.Clock}, rosters: newAlertRosters(),
 	}
 	s.cfg.Marks = awaitingRestored{cfg.Marks, func() int64 { return cfg.Clock.Now().UnixMilli() }}
 	s.replicas.Store(&map[model.Partition]Replica{})
@@ -339,7 +342,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 		Scheduler: s, id: j.id, lane: j.lane, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant, tier: j.tier, hasTurn: j.hasTurn,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(&s.cfg),
 	}
-	st.outages, st.crowded = l.outages, len(s.tenants) >= crowdOfTenants
+	st.outages, st.beliefs, st.crowded = l.outages, l.beliefs, len(s.tenants) >= crowdOfTenants
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
 	}
@@ -390,7 +393,9 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		j.due = due
 		l.makeReady(j, st.yieldsTo)
 	default:
-		s.leaderStatuses.Store(j.lane, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state())})
+		s.leaderStatuses.Store(j.lane, &leaderStatus{
+			Took: j.work.took, Early: j.work.early.progress.Statuses(), Wait: j.work.confirm.waitAt(st.state()), feeds: st.feeds(),
+		})
 		j.backoff = 0
 		l.enqueue(j, due)
 		if due < l.outlook.Tenant && plan.IsFarBehind(due, j.work.early.limitDue) {
