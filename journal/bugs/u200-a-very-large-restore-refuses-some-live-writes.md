@@ -6,7 +6,7 @@ Area: Storage, backups and imports
 
 ## Known issue
 
-While a node of 128 MiB gets back millions of series, one or two in a thousand of that tenant's live writes of new series gets 503 for memory, and is sent again. No test shows it yet.
+A restore of millions of series into a node of 128 MiB can give up on a busy machine, after a minute of 503s. Some of that tenant's live writes of new series used to get 503 for memory meanwhile, and may still. No test shows it yet.
 
 ## How it showed
 
@@ -38,3 +38,10 @@ A node now runs one build for each 512 MiB at most (`TestANodeBuildsNoMoreBlocks
 | 32 | Smaller requests, and one build | 102 | 0 | 29 s |
 
 Refusals begin at 115 MiB.
+
+## Eight days again
+
+On 2027-01-10 the run with 500,000 series a day was repeated, on four cores that it shared with other clusters. No live write was refused for memory, in about six minutes.
+But the restore gave up for the third time in three, now after 8 of 16 partitions, so its second half is unproved. Of about 150 retries, 104 were for "has not stored the write in time: a node: it does not answer", on a single node.
+
+No profile was taken. The first suspect is `shard.findForgotten`: its lists are thrown away whenever the shard forgets series, which a small node does all through a restore, and making one again reads the indexes of all blocks of those days.
