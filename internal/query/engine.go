@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// syncTimeout bounds the wait for a change that this node's catalog has yet to get.
+	// syncTimeout bounds the wait for a tenant or a layout that a partition knows, and this node does not.
 	syncTimeout = 700 * time.Millisecond
 	// trimInterval is how soon cached results give way to other uses of memory.
 	trimInterval = 5 * time.Second
@@ -288,16 +288,4 @@ func (r *read) revisionsNow() (sum uint64) {
 		}
 	}
 	return sum
-}
-
-// learnsOfResharding reports whether this node's catalog now has the newer layout that a partition has reported. It may get
-// that without a majority of the catalog, so it waits out an election only if the first try fails.
-func (r *read) learnsOfResharding(ctx context.Context) bool {
-	try := func() bool {
-		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-		defer cancel()
-		_, err := r.cfg.Catalog.Resharded(ctx, r.tenant)
-		return err == nil
-	}
-	return try() || (r.cfg.Catalog.ConfirmForAnswer(ctx) && try())
 }

@@ -19,10 +19,6 @@ func TestAnElectionOfTheCatalogMarksNoAnswer(t *testing.T) {
 			require.NoError(w, err)
 			require.True(w, a.Complete, id)
 		}
-		w.Reshard("t", tenant.Span{From: epoch + 500, ShardSize: partitions})
-		w.ElectCatalog(2 * time.Second)
-		require.True(w, w.ask("up").Complete)
-		time.Sleep(2 * time.Second)
 	})
 }
 

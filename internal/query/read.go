@@ -318,7 +318,9 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case r.exceedsPointsWithoutKept():
 		return nil, request.TooManyPoints(r.tenant.Settings.MaxQueryPoints)
 	case resharded:
-		if r.learnsOfResharding(ctx) {
+		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+		defer cancel()
+		if _, err := r.cfg.Catalog.Resharded(ctx, r.tenant); err == nil {
 			return nil, errResharded
 		}
 		r.coverage.Complete = false

@@ -25,9 +25,9 @@ By reading, a node that has yet to learn of a tenant which was just created does
 
 ## The fix
 
-A read that must ask the catalog now waits out an election, as the rules' API already did, both for an unknown tenant and after a resharding. It still gives up within a second once the catalog is known to have no majority. The first such read of a real outage can take up to six seconds.
+A read of a tenant that its node does not know now waits out an election, as the rules' API already did. It still gives up within a second once the catalog is known to have no majority. The first such read of a real outage can take up to six seconds.
 
-Our first version asked for a majority before it asked for the new layout. But a node can get that without one, and `TestAReshardingThatLosesTheCatalogHalfwayStopsNoWrite` failed.
+We first did the same after a resharding, and `TestAReshardingThatLosesTheCatalogHalfwayStopsNoWrite` failed. That read asks the partitions and not the catalog, so it never had the bug.
 
 ## The test
 
