@@ -119,6 +119,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 	return &rulestatepb.Rule{
 		Key: uint64(r.Key), Name: r.Name, First: r.First, Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
 		Results: r.Results.toProto(), Definition: r.Definition, DefinedAt: r.DefinedAt, Unjudged: spanToProto(r.Unjudged),
+		Unwritten: spanToProto(r.Unwritten),
 		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
 			m := a.toProto()
 			m.Page = a.page
@@ -136,6 +137,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 	r := Rule{Key: RuleKey(m.Key), Name: m.Name, First: m.First, Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
 	r.Results, r.Definition, r.DefinedAt, r.Unjudged = resultsFromProto(m.Results), m.Definition, m.DefinedAt, spanFromProto(m.Unjudged)
+	r.Unwritten = spanFromProto(m.Unwritten)
 	if len(m.Alerts) > 0 {
 		r.Alerts = make(map[string]Alert, len(m.Alerts))
 	}
@@ -160,7 +162,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 	return &rulestatepb.Page{
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
 		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
-		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed,
+		DoubtedUntil: p.DoubtedUntil, Held: p.Held, Listed: p.Listed, TakesOverAt: p.TakesOverAt,
 		Hole: p.Hole.toProto(), Report: p.report, Awaits: p.awaits,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved, Checked: d.Checked}
@@ -172,7 +174,7 @@ func (d *decoder) page(m *rulestatepb.Page) *Page {
 	return &Page{
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
 		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
-		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed,
+		DoubtedUntil: m.DoubtedUntil, Held: m.Held, Listed: m.Listed, TakesOverAt: m.TakesOverAt,
 		Hole: holeFromProto(m.Hole), report: m.Report, awaits: m.Awaits,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery {
 			return Delivery{To: m.To, At: m.At, Resolved: m.Resolved, Checked: m.Checked}

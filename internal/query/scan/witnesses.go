@@ -40,7 +40,7 @@ func mostSiblings(families int, minT, maxT int64) int64 {
 	return int64(ofEach*families) + points/(1+(maxT-minT)/interval)
 }
 
-// A rule that finds more takes one in sampleOf of them, or reads them all in so many slices.
+// A rule that finds more takes one in sampleOf of them, or reads them all in so many slices. It halves a slice that does not fit.
 const sampleOf, siblingSlices = 256, 32
 
 // A witnessFetch gets from some partitions what some searches for a task's series ask for. The query does not ask for those
@@ -86,7 +86,7 @@ func (f *witnessFetch) fetch(ctx context.Context, lease *budget.Lease, slice Sli
 	if x.unwitnessed.Partitions = append(x.unwitnessed.Partitions, missing...); err != nil {
 		return err
 	}
-	return f.decode(ctx, results)
+	return f.decode(ctx, lease, results)
 }
 
 // fetchSiblings reports false if they are too many.
@@ -101,14 +101,19 @@ func (f *witnessFetch) fetchSiblings(ctx context.Context, effort shard.Effort) (
 	if f.isSample = effort == shard.Sample; f.isSample {
 		width, end = Places/sampleOf, Places/sampleOf
 	}
-	for from := uint32(0); from < end; from += width {
+	for from := uint32(0); from < end; {
 		lease := f.x.cfg.Memory.Lease(f.x.Tenant)
 		err := f.fetch(ctx, lease, Slice{From: from, To: from + width}, 0)
 		lease.Release()
-		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.QueryMemory {
-			return false, nil
-		} else if err != nil {
+		switch excess, ok := errors.AsType[*budget.Excess](err); {
+		case err == nil:
+			from += width
+		case !ok || excess.Limit != budget.QueryMemory:
 			return false, err
+		case width == 1:
+			return false, nil
+		default:
+			width /= 2
 		}
 	}
 	return true, nil
@@ -137,7 +142,7 @@ func (x *execution) witnessesOfFetched(ctx context.Context, t *Task, halves [][]
 	}
 	for {
 		isNeeded := false
-		err := x.eachFetched(ctx, halves, true, func(ctx context.Context, l model.Labels, s raw.Series) error {
+		err := x.eachFetched(ctx, x.lease, halves, true, func(ctx context.Context, l model.Labels, s raw.Series) error {
 			if s.Pair == nil {
 				return nil
 			}
@@ -188,21 +193,21 @@ func anyOf(name string, values map[string]bool) *labels.Matcher {
 
 // eachFetched visits, on a core, the series in the results of a task of the kind Halves. See raw.Share.EachPair.
 func (x *execution) eachFetched(
-	ctx context.Context, halves [][]byte, asPairs bool, visit func(context.Context, model.Labels, raw.Series) error,
+	ctx context.Context, lease *budget.Lease, halves [][]byte, asPairs bool, visit func(context.Context, model.Labels, raw.Series) error,
 ) error {
 	return x.turn(ctx, func(ctx context.Context) error {
 		shares, err := raw.Divide(ctx, halves, 1)
 		if err != nil {
 			return err
 		}
-		if err := x.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
+		if err := lease.Grow(int64(len(shares[0])) * raw.BytesPerPart); err != nil {
 			return err
 		}
 		each := shares[0].Each
 		if asPairs {
 			each = shares[0].EachPair
 		}
-		return each(ctx, x.Grow, func(l model.Labels, s raw.Series) error {
+		return each(ctx, lease.Grow, func(l model.Labels, s raw.Series) error {
 			if s.Pair != nil {
 				s.Pair.PassOver(x.LateHalves, x.LateAfter)
 			}
@@ -213,13 +218,13 @@ func (x *execution) eachFetched(
 
 // decode takes the families that are sought from the results of a witnessTask. Of siblings it keeps one of each pattern, and unless they
 // are a sample only those that change.
-func (f *witnessFetch) decode(ctx context.Context, halves [][]byte) error {
+func (f *witnessFetch) decode(ctx context.Context, lease *budget.Lease, halves [][]byte) error {
 	const bytesPerSighting = 48 // with the copy that one series at a time gets
 	if len(halves) == 0 {
 		return nil
 	}
 	var scratch []byte
-	return f.x.eachFetched(ctx, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
+	return f.x.eachFetched(ctx, lease, halves, true, func(_ context.Context, l model.Labels, s raw.Series) error {
 		of := family{pair.TargetOf(l), string(l.Get(model.MetricName))}
 		if s.Pair == nil || !f.families[of] {
 			return nil
