@@ -75,8 +75,8 @@ func (s *State) noteFailureInBacklog(t *trouble, h *Hold) {
 	}
 }
 
-// backlogCutWith returns where the outage began whose backlog a source was delivering as it fell silent. c may be nil.
-func (s *State) backlogCutWith(c *source) ceiling {
+// noteCutInBacklog returns where the outage began whose backlog a source was delivering as it fell silent. c may be nil.
+func (s *State) noteCutInBacklog(c *source) ceiling {
 	// A sender's other queues stop within this time of the one that made the backlog's last request.
 	const otherQueues = 10 * second
 	from := unlimited()
@@ -86,6 +86,8 @@ func (s *State) backlogCutWith(c *source) ceiling {
 	for _, t := range s.troubles[c.team.Tenant] {
 		if s.isOutagesBacklog(t) && max(c.last-t.backlog.since, t.backlog.since-c.last) <= otherQueues {
 			from = from.lower(t.from)
+			// A brief silence is hardly awaited, and may still have failed the backlog's next request.
+			t.backlog.longest = max(t.backlog.longest, c.last+c.team.Lateness+leastGap+c.team.Horizon)
 		}
 	}
 	return from

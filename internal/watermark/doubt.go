@@ -86,7 +86,7 @@ func (t *team) openDoubt(c *source) *doubt {
 // in those. The clock must not have moved yet in this tick, so that nothing is placed below the watermark.
 func (s *State) beginDoubt(t *team, d *doubt) {
 	d.own = clockCeiling(s.Clock())
-	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed)).lower(s.backlogCutWith(d.source))
+	d.from = d.own.lower(s.passedOnByFailures(t.Terms, Refused, InFlight, Backlog, Failed)).lower(s.noteCutInBacklog(d.source))
 	d.began, d.horizon = s.now, t.Horizon
 	d.quietFrom = min(d.quietFrom, d.from.watermark(t.Terms)+t.Lateness-Recent)
 	for _, earlier := range *t.listOf(d.source) { // Its senders may not have had a try since.
