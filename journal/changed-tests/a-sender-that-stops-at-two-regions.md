@@ -8,12 +8,9 @@ On a quiet machine the first turn takes under 20 s, or the watermark passes the 
 
 Our first guess was the recovery of the standby, which comes just before. It only makes the turn longer.
 
-Seed 10, which CI does not play, then hung for a second reason. The test's load balancer hid itself, so each node took the sender for one that knows only that node. When a cluster had yielded, lost two nodes and was promoted again, the senders of those two were awaited for [ten minutes](../../docs/watermark.md#how-long-silent-senders-are-awaited). Seed 0 has such a history too.
-
 | Before | Now |
 |---|---|
 | Nothing is written during that wait | After each marked answer, one sample of a metric that no comparison selects |
-| The clients' load balancer rewrote `Host`, and added no header | It keeps one name, and sets `X-Forwarded-For`, as the manual asks |
 | The control's answer was asked for once, and taken even if marked | It must be complete |
 | The setup asked for its token once | It asks again after a 503 |
 

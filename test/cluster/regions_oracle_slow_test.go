@@ -88,9 +88,7 @@ func newRegionHistory(t *testing.T, seed uint64) *regionHistory {
 	h := &regionHistory{t: t, random: rand.New(rand.NewPCG(seed, 0)), isLive: map[string]bool{}, hook: startWebhook(t), controlHook: startWebhook(t)}
 	for i, r := range []*region{&h.active, &h.other} {
 		c := startRegion(t, 3, 2+i)
-		balancer := startSwitch(t, c)
-		balancer.shows.Store(true)
-		*r = region{account{t, balancer.URL, "a"}, c, startSwitch(t, c)}
+		*r = region{account{t, startSwitch(t, c).URL, "a"}, c, startSwitch(t, c)}
 	}
 	t.Cleanup(h.pauses.Wait)
 	h.control = account{t, startRegion(t, 1, 2).Nodes[0].URL, "a"}

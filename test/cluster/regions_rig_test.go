@@ -31,8 +31,6 @@ type switchboard struct {
 	*httptest.Server
 	// to is nil while it is cut.
 	to atomic.Pointer[localcluster.Cluster]
-	// shows says that the nodes can tell that it is there. Otherwise each takes a sender for one that knows only that node.
-	shows atomic.Bool
 }
 
 func startSwitch(t *testing.T, to *localcluster.Cluster) *switchboard {
@@ -46,10 +44,6 @@ func startSwitch(t *testing.T, to *localcluster.Cluster) *switchboard {
 					target, _ := url.Parse(up[int(turn.Add(1))%len(up)].URL)
 					r.SetURL(target)
 				}
-			}
-			if g.shows.Load() {
-				r.Out.Host = "balancer.internal"
-				r.SetXForwarded()
 			}
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
