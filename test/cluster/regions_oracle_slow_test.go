@@ -3,10 +3,12 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -256,6 +258,16 @@ func (h *regionHistory) truth() (want []string) {
 // short of its last sample. A standby rightly marks what is beyond the watermark.
 func (h *regionHistory) showLife() {
 	post(h.active.url, remoteWrite(seriesAt(time.Now(), 1, "alive", "host", "0")), bearer(adminToken, "X-Scope-OrgID", "a")...)
+	// A node's address is a source too. Nothing can write there once a recovery has removed the node, so an operator releases it.
+	type source struct{ Source string }
+	var status struct{ Awaited []source }
+	_ = json.Unmarshal([]byte(h.active.call("GET", "/api/v1/watermark", "").body), &status) // The caller comes again.
+	for _, n := range h.active.cluster.Nodes {
+		if !n.Running() && slices.Contains(status.Awaited, source{n.URL}) {
+			h.t.Log("releasing", n.URL)
+			h.active.call("POST", "/api/v1/watermark/release?source="+url.QueryEscape(n.URL), "")
+		}
+	}
 }
 
 func (h *regionHistory) requireEqualOrMarked() {
