@@ -8,7 +8,7 @@ On a quiet machine the first turn takes under 20 s, or the watermark passes the 
 
 Our first guess was the recovery of the standby, which comes just before. It only makes the turn longer.
 
-Seeds 9 and 10, which CI does not play, then hung now and then for a second reason. A cluster had yielded, lost two nodes in a recovery, and was promoted again. Its watermark was held for the silent source that is a lost node's address, where nothing can write any more. That wait [lasts ten minutes](../../docs/watermark.md#how-long-silent-senders-are-awaited), and the test waits three. Seed 0 has such a history too. We first gave the test's load balancer a name of its own and `X-Forwarded-For`. Seed 10 still hung in 2 runs of 2, on a node's address, and we did not find out which requests were counted there.
+Seeds 9 and 10, which CI does not play, then hung now and then for a second reason. A cluster had yielded, lost two nodes in a recovery, and was promoted again. Its watermark was held for the silent source that is a lost node's address, where nothing can write any more. That wait [lasts ten minutes](../../docs/watermark.md#how-long-silent-senders-are-awaited), and the test waits three. Seed 0 has such a history too. We first had the test's load balancer show itself by the usual headers, and seed 10 hung in 2 runs of 2. By reading, its `X-Forwarded-Host` was a loopback address, which stands for the node. Keeping the senders on the nodes' own addresses is the harder case anyway.
 
 | Before | Now |
 |---|---|
