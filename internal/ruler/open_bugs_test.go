@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestAnEarlierBreachReachesTheRouteOfItsAlert(t *testing.T) {
@@ -20,4 +22,37 @@ func TestASelectorWithoutANameIsNotHeldByARecorderWhoseSeriesLackItsLabel(t *tes
 		return
 	}
 	require.Contains(t, pagesBesideADebt(t, "costly * 2"), "Own{", "a page is held")
+}
+
+// The host reports every minute. Its point of 110 s is ten seconds early, ends a breach, and comes 60 s late.
+func TestAPointThatIsLateAndMuchTooEarlyIsAwaited(t *testing.T) {
+	if knownbug.Open(t, "G200", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		for at, value := range map[int64]float64{-180: 1, -120: 1, -60: 1, 0: 1, 60: 9, 110: 1, 180: 1, 240: 1} {
+			w.store(w.sent, model.FromStrings(model.MetricName, "load"), w.epoch+1000*at, value)
+		}
+		w.failUnseen("load", 100, 170, 170)
+		w.load(`{name: g, interval: 1s, rules: [{alert: High, expr: load > 5, for: 52s}]}`, 0)
+		require.Empty(t, w.runTo(260), "a false page")
+	})
+}
+
+// Host a's points from 200 s come at 400 s, when its gap has long been believed. The alert is made after that.
+func TestAShortRecordInALongRangePagesNobody(t *testing.T) {
+	if knownbug.Open(t, "E518", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1200=10` + "\n" + `load{host="b"} 0-1200=1`)
+		w.failUnseen(`load{host="a"}`, 200, 400, 400)
+		w.runTo(60)
+		w.load(`{name: r, interval: 10s, rules: [{record: total, expr: 'sum(sum_over_time(load[10s]))'}]}`, 0)
+		w.runTo(600)
+		w.load(`{name: g, interval: 10s, rules: [{alert: Low, expr: 'avg_over_time(total[2h]) < 105'}]}`, 1)
+		require.Empty(t, w.runTo(700), "a false page")
+	})
 }

@@ -10,7 +10,7 @@ Cause: Senders that fail unseen
 
 ## Known issue
 
-A late sample is not awaited in a window that it precedes only by coming early: by more than a fifth of its series' step, or than a third of the lateness. No test shows it yet.
+A late sample is not awaited in a window that it precedes only by coming early: by more than a fifth of its series' step, or than a third of the lateness.
 
 ## How it showed
 
@@ -41,6 +41,8 @@ Not looked for.
 
 A gap reaches back by a fifth of the step, and by a third of the lateness at most, which is 5 s. The bound keeps a punctual series from ever waiting for a point that is not yet due. The gap ages as before.
 
+To reach back further would have punctual series wait. A scraper's restart leaves one short step, so going by the shortest would delay a whole job's pages for five minutes.
+
 ## The test
 
-`TestAPointThatIsLateAndALittleEarlyIsAwaited`.
+`TestAPointThatIsLateAndALittleEarlyIsAwaited`. `TestAPointThatIsLateAndMuchTooEarlyIsAwaited` is an expected failure.
