@@ -72,10 +72,12 @@ func (g *Group) CheckReadsAhead(neighbours []Neighbour) error {
 	return nil
 }
 
-// readsAhead parses only a text that may spell out such a modifier, be it with an escape or a tag of YAML's.
+// readsAhead parses only a text that may spell out such a modifier: plainly, with an escaped letter or line break, in a binary
+// value or in UTF-16.
 func (n Neighbour) readsAhead() bool {
 	text := bytes.ToLower(n.Text)
-	if !slices.ContainsFunc([]string{"offset", "smoothed", `\`, "!!"}, func(word string) bool { return bytes.Contains(text, []byte(word)) }) {
+	signs := []string{"offset", "smoothed", `\x`, `\u`, "\\\n", "\\\r", "\\\xc2", "\\\xe2", "binary", "\x00"}
+	if !slices.ContainsFunc(signs, func(sign string) bool { return bytes.Contains(text, []byte(sign)) }) {
 		return false
 	}
 	g, _ := Parse(n.Text)

@@ -10,7 +10,7 @@ import (
 
 func serviceGroups(t *testing.T, n int) (groups []*Group, neighbours []Neighbour) {
 	for i := range n {
-		text := fmt.Appendf(nil, `{name: g, rules: [{record: errors, expr: sum(failed), labels: {service: s%d}}, {alert: A, expr: 'errors{service="s%[1]d"} > 0'}]}`, i)
+		text := fmt.Appendf(nil, `{name: g, rules: [{record: errors, expr: sum(failed), labels: {service: s%d}}, {alert: A, expr: "errors{service=\"s%[1]d\"} > 0"}]}`, i)
 		g, err := Parse(text)
 		require.NoError(t, err)
 		groups, neighbours = append(groups, g), append(neighbours, Neighbour{Flow: g.Flow(), Text: text})
