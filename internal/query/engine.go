@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	// syncTimeout bounds the wait for a change of the catalog that has yet to be made.
+	// syncTimeout bounds the wait for a tenant or a layout that a partition knows, and this node does not.
 	syncTimeout = 700 * time.Millisecond
 	// trimInterval is how soon cached results give way to other uses of memory.
 	trimInterval = 5 * time.Second
@@ -288,16 +288,4 @@ func (r *read) revisionsNow() (sum uint64) {
 		}
 	}
 	return sum
-}
-
-// learnsOfResharding reports whether this node's catalog now has the newer layout that a partition has reported.
-func (r *read) learnsOfResharding(ctx context.Context) bool {
-	t, ok := r.cfg.Catalog.Tenant(r.id)
-	if isKnown := ok && len(t.Layout.Spans) > len(r.tenant.Layout.Spans); !isKnown && !r.cfg.Catalog.ConfirmForAnswer(ctx) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	_, err := r.cfg.Catalog.Resharded(ctx, r.tenant)
-	return err == nil
 }
