@@ -85,8 +85,9 @@ type read struct {
 	slice *scan.Slice
 	// hasPairs says that the nodes have met pairs.
 	hasPairs bool
-	// lateHalves are the ranks of the halves that this or an earlier attempt has found late.
+	// lateHalves are the ranks of the halves that this or an earlier attempt has found late, and lateAfter is from when.
 	lateHalves []uint64
+	lateAfter  int64
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// recoveries are those that the nodes have reported, and losses those that the catalog knows of.
@@ -317,7 +318,9 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case r.exceedsPointsWithoutKept():
 		return nil, request.TooManyPoints(r.tenant.Settings.MaxQueryPoints)
 	case resharded:
-		if r.learnsOfResharding(ctx) {
+		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+		defer cancel()
+		if _, err := r.cfg.Catalog.Resharded(ctx, r.tenant); err == nil {
 			return nil, errResharded
 		}
 		r.coverage.Complete = false
@@ -491,7 +494,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	q.Raw = q.Raw || (!r.options.Estimate && !r.tenant.Settings.EstimateLongQueries && q.Estimates())
 	q.FollowsTargets = true
 	if len(r.lateHalves) > 0 {
-		q.LateHalves, q.LateAfter = r.lateHalves, r.options.Outlook.Tenant
+		q.LateHalves, q.LateAfter = r.lateHalves, r.lateAfter
 	}
 	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)

@@ -136,6 +136,10 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 	if err := s.restAfterStall(state); err != nil {
 		return err
 	}
+	s.lookBeforeEdit(ctx, state)
+	if now := s.state(); now != nil && now.Next == state.Next && now.Revision == state.Revision && now.Members.Sum() == state.Members.Sum() {
+		state = now // It may have more alerts to end.
+	}
 	end := min(s.source.EndedAt, s.Now())
 	if len(s.revisions) == 1 {
 		if err := s.endSeries(ctx, state, end); err != nil {
@@ -226,7 +230,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 			}
 		}
 		for tenant, sources := range finished {
-			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, sources)); len(through) > 0 {
+			if through := s.passedByReaders(ctx, tenant, s.passedByHeirs(ctx, tenant, s.inheritedFrom(ctx, tenant, sources))); len(through) > 0 {
 				finish := catalog.FinishRevisions{Tenant: tenant, Through: through}
 				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.

@@ -89,8 +89,9 @@ type Inputs struct {
 	Lags       []Lag
 	Beginnings *Beginnings
 	Unstarted  *Unstarted
-	// LooksAgain says that the log may note the windows in which an alerting rule fails. See look.go.
+	// LooksAgain says that the log may note the windows in which an alerting rule fails (see look.go), and that a page takes over.
 	LooksAgain bool
+	OldPlace   OldPlace
 }
 
 // A Window is the evaluation of a lane's next window. It can be run again
@@ -312,10 +313,11 @@ func (w *Window) reportLeftOut() {
 		if n == 0 {
 			continue
 		}
+		isUnwritten := w.LooksAgain && !r.Recording
 		if i, changed := changeOf[r.Key]; changed {
-			w.changes[i].Error = r.seriesError(w.changes[i].Error, n)
+			w.changes[i].Error, w.changes[i].Unwritten = r.seriesError(w.changes[i].Error, n), isUnwritten
 		} else {
-			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n)})
+			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n), Unwritten: isUnwritten})
 		}
 	}
 	w.out.leftOut = nil
@@ -380,6 +382,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	followed := withPending(before, w.Unstarted.pending(w.state, r))
 	breaches, over, err := w.confirmedBreaches(ctx, store, r, followed)
 	if err != nil {
+		return rulestate.Change{}, err
+	}
+	if err := w.inheritStarts(ctx, store, r, before, breaches); err != nil {
 		return rulestate.Change{}, err
 	}
 	if breaches, err = w.judgeHoles(ctx, store, r, breaches, followed); err != nil {
