@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -176,6 +177,33 @@ func FuzzStream(f *testing.F) {
 		}
 		requireSamePoints(t, &want, h.Stream(nil, 0))
 	})
+}
+
+// A relay with several requests under way delivers a little out of order all the time. Some times lie anywhere.
+func TestAReaderPassesOverDisorderedSegmentsThatEndBeforeIt(t *testing.T) {
+	for seed := range uint64(40) {
+		rng, h := rand.New(rand.NewPCG(seed, 6)), New(&slab.Pool{})
+		times := make([]int64, 20*segmentPoints+rng.IntN(segmentPoints))
+		for i := range times {
+			if times[i] = int64(i)*1000 + rng.Int64N(1<<(10+seed%8)); seed >= 30 && rng.IntN(3000) == 0 {
+				times[i] = rng.Int64N(math.MaxInt64) >> rng.IntN(50)
+			}
+			h.Append(1, []model.Point{{T: times[i], V: 1}}, nil)
+		}
+		times = slices.Compact(times) // A head drops a point that repeats the last.
+		for range 100 {
+			minT := times[rng.IntN(len(times))] + rng.Int64N(2)
+			want := slices.DeleteFunc(slices.Clone(times), func(at int64) bool { return at < minT })
+			var got chunk.Points
+			for d := NewDecoder(h.StreamFor(nil, 1, Need{MinT: minT})); d.More(); {
+				d.Next(&got)
+			}
+			if seed < 30 {
+				require.LessOrEqual(t, got.Len(), len(want)+2*segmentPoints, "seed %d", seed)
+			}
+			require.True(t, slices.Equal(want, slices.DeleteFunc(got.T, func(at int64) bool { return at < minT })), "seed %d", seed)
+		}
+	}
 }
 
 func TestAStreamWithinASpanHasItsPointsAndFewOthers(t *testing.T) {
