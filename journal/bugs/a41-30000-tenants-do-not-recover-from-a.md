@@ -60,3 +60,7 @@ Three runs each of 1a1dfa2e (old) and 24611f7a (new), alternately, each with its
 - New 1 was overloaded before the outage. The host's waits may explain that, and a part of the cost, but Old 1 waited longer and was healthy. We do not know in which phases they fell.
 - `timeout` stopped every run (status 124) while it waited for pages, about four minutes after the balancer's return. So a missed page had not come by then, and may have come later. The final audits did not run.
 - The benchmark's 6,000 connections were a limit after the outage in every run: 238,000 to 357,000 writes waited for one.
+
+## Since then
+
+An outside test of f5a61808 found it much milder, in one run at 77% busy: senders had caught up after 75 s, and all six pages came. But evaluations were up to 224 s late, and had not recovered after 240 s. It has not been run with [the later changes](../after-an-outage.md), for lack of cores.

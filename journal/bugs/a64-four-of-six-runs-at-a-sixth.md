@@ -14,4 +14,4 @@ A review of the documents, the journal and the marked tests of 1a1dfa2e found it
 
 ## What has been tried
 
-Nothing yet. It needs a test that shows it, and then a fix or two histories that leave the same evidence.
+[Later runs](../earlier-benchmarks.md#five-times-the-series) at that size finished in three of three for f2904852, and two of three for 0.4.0. The one that failed had over five cores withheld by its host. Nothing explains the two on a quiet host, and the load has not been run on 0.6, since it needs 16 free cores.

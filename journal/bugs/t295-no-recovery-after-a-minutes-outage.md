@@ -45,3 +45,8 @@ In that run, most tenants' alerts were still six minutes behind at the end. From
 That began as the rulers' watchdogs started to report thousands of delayed tenants, so their work is the first suspect. But we took no profile of it, and other tests shared the load generator's core.
 
 The tester's script, with its 11,000 tenants, was not run again: on that day one core could not carry that load in health.
+
+## On 5805f5d4
+
+An outside test of f5a61808 still had evaluations five minutes late at 89 and 97% busy. [Later runs](../after-an-outage.md) recovered from about 70%, and not from a cluster without a core to spare. There the nodes stored writes in vain, since those timed out afterwards. A busy node now admits only what it finishes in time, which `TestANodeThatIsTooSmallAdmitsOnlyWhatItFinishesInTime` covers.
+Whether that ends the bug is not known. The outside test needs a core of its own, and the host withheld half of each.

@@ -78,3 +78,8 @@ They agree with the proof, but it covers less than is open. A line that is a lit
 
 A node that is starved of processor time signs fewer in a second, so 30 clients can then be enough. `TestAFewClientsThatRepeatHandshakesHoldNoTenant` once got no page, with 36 slow tests and up to twelve more clusters on seven cores.
 The node logged again and again that handshakes waited for processor time. With the cores less crowded, the page came after 9.6 and 9.7 s. The test is unchanged.
+
+## Looked at again for 0.6
+
+Holding only the series that last came from a flooding address was thought through, and not built. In `TestASenderThatIsStuckInAFloodOfHandshakesIsNotPagedFor` the host moves to the flood's address just as it falls silent at its own. In the marked test it dies at that moment. So those two tests are the two histories above, and a node that signs neither host's hello cannot pass both.
+Confirmation would cover such a move for 105 s. Whether a false page after that is worth sparing the other tenants their 270 s is a decision that has not been made.
