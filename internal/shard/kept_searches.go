@@ -79,6 +79,7 @@ func (f *finder) questionOf(file *table.Table, q diskindex.Query, kind string) i
 func (f *finder) findKept(ctx context.Context, file *table.Table, q diskindex.Query, found func(diskindex.Series) error) error {
 	const bytesPerSeries = 40
 	if !f.sel.MayRecur {
+		q.Wants = f.sel.wantsEvicted
 		return f.diskSearch.Find(ctx, file, q, found)
 	}
 	return f.searchOrRecall(file, q, keptSearch{

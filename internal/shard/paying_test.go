@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -45,4 +46,30 @@ func TestASelectionPaysForWhatItHoldsAndStopsWhenItIsRefused(t *testing.T) {
 	_, asked, err := selectWithin(paid * 3 / 4)
 	require.ErrorIs(t, err, errNoRoom)
 	require.Less(t, asked, paid*3/4+1000)
+}
+
+// U200
+func TestASearchOfTheDiskPassesOverTheSeriesThatAreNotWanted(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
+	var all []model.Series
+	for i := range 100 {
+		all = append(all, point("a", start, 1, "id", fmt.Sprint(i)))
+	}
+	sh.Append("a", Origin{At: start}, all)
+	sh.Forget(start + 1000)
+	_, _, err := sh.Capture()()
+	require.NoError(t, err)
+
+	sel := everything("a")
+	sel.wantsEvicted = func(id model.SeriesID) bool { return id == all[7].ID }
+	f, err := store.newFinder(sel, bounded)
+	require.NoError(t, err)
+	defer store.release(f)
+	var read []model.SeriesID
+	require.NoError(t, f.searchDisk(t.Context(), 0, func(s diskindex.Series) error {
+		read = append(read, s.ID)
+		return nil
+	}))
+	require.Equal(t, []model.SeriesID{all[7].ID}, read)
 }

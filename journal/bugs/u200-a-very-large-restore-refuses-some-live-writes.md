@@ -44,4 +44,5 @@ Refusals begin at 115 MiB.
 On 2027-01-10 the run with 500,000 series a day was repeated, on four cores that it shared with other clusters. No live write was refused for memory, in about six minutes.
 But the restore gave up for the third time in three, now after 8 of 16 partitions, so its second half is unproved. Of about 150 retries, 104 were for "has not stored the write in time: a node: it does not answer", on a single node.
 
-No profile was taken. The first suspect is `shard.findForgotten`: its lists are thrown away whenever the shard forgets series, which a small node does all through a restore, and making one again reads the indexes of all blocks of those days.
+We suspected `shard.findForgotten` once more, and were wrong again. In a profile of a second run, 90% of the node's time went to comparing a batch with what was stored. That searches the indexes on disk for the batch's series, and read the labels of every other series too, at a page each: 84%.
+It now rules those out by their IDs first (`TestASearchOfTheDiskPassesOverTheSeriesThatAreNotWanted`). The search still visits every row. The restore has not been run with that change, so the bug stays open.

@@ -24,6 +24,8 @@ type Query struct {
 	Tenant   uint32
 	During   seriestable.Lifetime
 	Matchers []regex.Matcher
+	// Wants, if set, rules series out before their labels are read, which may take a page of the file for each.
+	Wants func(model.SeriesID) bool
 }
 
 // A Search holds buffers. The zero Search is ready.
@@ -108,7 +110,7 @@ func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found fu
 		s.cursor.Fail(r.Err())
 		return nil
 	}
-	if !row.Lifetime.Overlaps(q.During) {
+	if !row.Lifetime.Overlaps(q.During) || (q.Wants != nil && !q.Wants(row.ID)) {
 		return ctx.Err()
 	}
 	var err error
