@@ -4,7 +4,7 @@ Area: Late data
 
 ## How it showed
 
-An outside test of 3c874088 found it.
+An outside test of 3c874088 found it. A punctual database's `sum(lag) > 5` had not paged after 175 s, where the control took 22.
 
 ## The cause
 
