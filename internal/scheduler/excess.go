@@ -87,8 +87,10 @@ func (q *Queue) isInExcess(f *flow) bool {
 }
 
 // hasReturned reports whether a flow that has written before is back after an outage, with whatever backlog it has.
+// One that comes long after the others has not, though it may have made some series through other nodes.
 func (q *Queue) hasReturned(f *flow) bool {
-	return q.now-q.silentAt < backlogTime && f.rateOnReturn > 0
+	cameAt := f.returningUntil - settleTime
+	return q.now-q.silentAt < backlogTime && f.rateOnReturn > 0 && cameAt-q.silentAt < usualPeriod
 }
 
 // excessPlaces is writePlaces for a flow that is in excess.

@@ -87,6 +87,18 @@ func TestABacklogAfterAnOutageGetsWhatIsSpareAndNoLessThanItsUsualRate(t *testin
 	})
 }
 
+// It comes a minute after the start, and has made a few series through other nodes. A backlog's writes would wait for 4 s.
+func TestAFloodSoonAfterAStartIsNoBacklog(t *testing.T) {
+	grind(t, 10*megabyte, func(m *mill) {
+		m.SetShareOfSeries(func(string) float64 { return 0.001 })
+		regular, flood := load{tenant: "regular", requests: 1, bytes: megabyte}, load{tenant: "flood", requests: 30, bytes: megabyte}
+		m.run(600, regular)
+		m.run(100, regular, flood)
+		m.run(100, regular, flood)
+		require.Less(t, m.waited["flood"], 25)
+	})
+}
+
 // The node stands still for three seconds in the middle of a flood.
 func TestOnlyAFloodIsRefusedForItsQueueAndWithinTwoSeconds(t *testing.T) {
 	withCores(t, 1, func(n node) {
