@@ -160,6 +160,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-09 | [The assumptions that are left](the-assumptions-that-are-left.md) | current |
 | 2027-01-09 | [A bound on revocation that does not stop partitions](token-lease.md) | current |
 | 2027-01-09 | [Who votes on the date](who-votes-on-the-date.md) | partly replaced |
+| 2027-01-10 | [How can a read be kept from forgetting its budget?](a-budget-is-a-parameter.md) | current |
 | 2027-01-10 | [A chart that has run](a-chart-that-has-run.md) | current |
 | 2027-01-10 | [A first page: "host is down" for a host that dies with its agent](a-first-page.md) | current |
 | 2027-01-10 | [A healthy pair is its preferred server](a-healthy-pair-is-one-server.md) | current |
@@ -167,11 +168,14 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A source with a name is always awaited](a-name-is-believed.md) | current |
 | 2027-01-10 | [A storm of notifications needs few plans](a-pagers-storm.md) | current |
 | 2027-01-10 | [When has a half of a pair missed a scrape?](a-pair-keeps-its-pace.md) | partly replaced |
+| 2027-01-10 | [A target that is reloaded with other labels](a-reloaded-target.md) | current |
+| 2027-01-10 | [A restore awaits each site](a-restore-awaits-each-site.md) | current |
 | 2027-01-10 | [What does a rule cost once its tenant has one partition?](a-rule-on-its-own-node.md) | current |
 | 2027-01-10 | [A server of our own for gRPC's port](a-server-for-grpc.md) | current |
 | 2027-01-10 | [A target's labels are read once](a-target-is-read-once.md) | current |
 | 2027-01-10 | [How do all series of a target get the same half?](a-targets-half.md) | partly replaced |
 | 2027-01-10 | [Why were dashboards slow while a zone was dark?](a-zone-at-full-load.md) | current |
+| 2027-01-10 | [What may a backlog take, and why does a flood's rate sink?](after-an-outage.md) | current |
 | 2027-01-10 | [An import that exits with 0 has each point once](an-import-that-is-whole.md) | current |
 | 2027-01-10 | [How does a heartbeat stay small when every tenant is in trouble?](bounded-heartbeats.md) | current |
 | 2027-01-10 | [Comparing old points before the log](comparing-before-the-log.md) | current |
@@ -180,6 +184,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Who may confirm a leap of the date?](each-source-confirms-a-leap.md) | current |
 | 2027-01-10 | [Where does a series end when its host's tags rename it?](ending-by-what-is-stored.md) | current |
 | 2027-01-10 | [Everything as code](everything-as-code.md) | current |
+| 2027-01-10 | [A recorder that waits says what it has kept back](feeds.md) | current |
 | 2027-01-10 | [Fencing by epochs](fencing-by-epochs.md) | current |
 | 2027-01-10 | [What does following every sender cost, and should it go?](following-senders-cheaply.md) | current |
 | 2027-01-10 | [History is not active](history-is-not-active.md) | current |
@@ -204,6 +209,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [A restored cluster takes its senders' tokens, and waits for those senders](restored-tokens.md) | current |
 | 2027-01-10 | [Rights that have ended](rights-that-have-ended.md) | current |
 | 2027-01-10 | [When may a resharding begin?](room-for-resharding.md) | current |
+| 2027-01-10 | [What bounds the memory that a node cannot refuse by itself?](room-for-tenants-and-absent-followers.md) | current |
 | 2027-01-10 | [Rows in memory, and no shapes on the wire](rows.md) | current |
 | 2027-01-10 | [Must every node hold all rules?](rules-on-the-shelf.md) | current |
 | 2027-01-10 | [Rules owe the lost time](rules-owe-the-lost-time.md) | current |
@@ -223,6 +229,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Can overdue series take the place of following every sender?](the-sweep-for-gaps.md) | undone |
 | 2027-01-10 | [Version 8 leaves the bucket's protocol](version-8-leaves-the-bucket.md) | current |
 | 2027-01-10 | [How does the work for held tenants give way on a full node?](waiting-gives-way.md) | current |
+| 2027-01-10 | [A look blames late samples only for what nothing else explains](what-a-look-may-blame.md) | current |
 | 2027-01-10 | [What a copy and a takeover keep](what-a-takeover-keeps.md) | current |
 | 2027-01-10 | [What each tenant costs](what-a-tenant-costs.md) | current |
 | 2027-01-10 | [What may waiting cost the ruler, and who is told?](what-waiting-costs-the-ruler.md) | current |
@@ -284,6 +291,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [Does Harborlight hold with irregular senders and real rules?](harborlight-with-real-traffic.md) | replaced |
 | 2027-01-10 | [Leads of the outside checks of 0.5](leads-of-0.5.md) | current |
 | 2027-01-10 | [The outside check of 0.5](outside-check-of-0.5.md) | current |
+| 2027-01-10 | [The outside check of the first fixes of 0.6](outside-check-of-the-first-fixes-of-0.6.md) | current |
 | 2027-01-10 | [The promise check at version 11](promise-check-at-version-11.md) | replaced |
 | 2027-01-10 | [The promise check of 0.5](promise-check-of-0.5.md) | current |
 | 2027-01-10 | [The promise check of narrow tenants](promise-check-of-narrow-tenants.md) | current |

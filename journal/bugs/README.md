@@ -34,7 +34,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E522: a standby keeps the first cluster's administrator's token](e522-a-standby-keeps-the-first-clusters-administrators-token.md)
 - [E524: a node that misses a promotion acknowledges samples that are lost](e524-a-node-that-misses-a-promotion-acknowledges-samples.md)
 - [E650: an alert that the old cluster resolves stays resolved, though it fires in the new one](e650-an-alert-that-the-old-cluster-resolves-stays-resolved.md)
-- [E651: a backfill that begins during an inherited deletion can lose points to it **(open)**](e651-a-backfill-that-begins-during-an-inherited-deletion.md)
+- [E651: a backfill that begins during an inherited deletion can lose points to it](e651-a-backfill-that-begins-during-an-inherited-deletion.md)
 - [G240: an inherited deletion takes what the promoted cluster has acknowledged since](g240-an-inherited-deletion-takes-later-writes.md)
 - [G241: a fill leaves out the old cluster's records from before the promotion](g241-a-fill-leaves-out-right-records.md)
 - [G242: a takeover gives a tenant a retention that neither cluster had for it](g242-a-takeover-shortens-the-retention.md)
@@ -261,12 +261,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E251: an alert on a large recorded metric pages for samples that were only late](e251-a-large-recorded-metric-pages-for-late-data.md)
 - [E252: a late sender pages at once if it has many series](e252-a-late-sender-of-many-series-pages.md)
 - [E317: for five minutes after a resharding, a node's failure delays the pages of punctual hosts](e317-a-node-failure-after-a-resharding-delays-all-pages.md)
-- [E436: if a node and the bucket fail together, a long rule delays the pages of its whole group **(open)**](e436-a-rule-that-needs-the-bucket-delays-its-groups-pages.md)
+- [E436: if a node and the bucket fail together, a long rule delays the pages of its whole group](e436-a-rule-that-needs-the-bucket-delays-its-groups-pages.md)
 - [E500: a host that is a minute late makes an error ratio, an average and a quantile page](e500-a-late-host-tips-ratios-and-averages.md)
 - [E501: a breach in samples that come a minute late never pages](e501-a-breach-in-late-samples-never-pages.md)
 - [E502: what is recorded while a host is late stays wrong for good, and is called complete](e502-short-records-stay-and-are-complete.md)
 - [E509: a failed evaluation of an alert is never made up](e509-a-failed-evaluation-of-an-alert-is-never.md)
-- [E510: a backlog's hold ends after ten quiet seconds **(open)**](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
+- [E510: a backlog that was interrupted let the watermark pass what had not come](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
 - [E511: a host that is late for longer than the confirmation pages **(open)**](e511-a-host-that-is-late-for-longer-than.md)
 - [E512: two hosts that die while their node is away pass for a site **(open)**](e512-two-hosts-that-die-while-their-node-is.md)
 - [E517: a host that dies just before a general cut is awaited for two hours **(open)**](e517-a-host-that-dies-just-before-a-general.md)
@@ -331,13 +331,24 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1081: a site that returns from a cut delays a healthy zone's sum, and no notice names it **(open)**](f1081-a-returning-site-delays-a-healthy-zones-sum.md)
 - [F1110: of several failing Datadog Agents at one address, only the first was awaited **(open)**](f1110-two-failing-agents-at-one-address.md)
 - [G105: short outages that keep coming hold a tenant's alerts without end **(open)**](g105-repeated-short-outages-hold-alerts-without-end.md)
-- [G148: the gap of a restore pages through averages, quantiles and differences with an offset **(open)**](g148-a-restores-gap-pages-through-averages-and-offsets.md)
+- [G148: the gap of a restore pages through averages, quantiles and differences with an offset](g148-a-restores-gap-pages-through-averages-and-offsets.md)
 - [G200: half a second of jitter lets a late sample page falsely, and be misrecorded for good **(open)**](g200-jitter-lets-a-late-sample-page-and-be-misrecorded.md)
 - [G201: one pod that ends without a stale marker delays the pages of other, punctual services **(open)**](g201-one-ended-pod-delays-punctual-services-pages.md)
-- [G205: one named host that ends delays the aggregates and records of other hosts **(open)**](g205-an-ended-named-host-delays-aggregates.md)
+- [G205: one named host that ends delays the aggregates and records of other hosts](g205-an-ended-named-host-delays-aggregates.md)
 - [G206: an alert runs ahead of the waiting recorder in its own group, and pages falsely](g206-an-alert-runs-ahead-of-its-groups-waiting-recorder.md)
-- [G207: a new pod that is cut off after its first sample makes an average page, and records wrong **(open)**](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
-- [G254: an edit during a cut marks records that are whole **(open)**](g254-an-edit-during-a-cut-marks-whole-records.md)
+- [G207: a new pod that is cut off after its first sample makes an average page, and records wrong](g207-a-new-pods-only-sample-pages-and-is-recorded.md)
+- [G254: an edit during a cut marks records that are whole](g254-an-edit-during-a-cut-marks-whole-records.md)
+- [G300: any deletion in a tenant lost a late breach's page, and left short records unmarked](g300-any-deletion-lost-a-late-page.md)
+- [G301: an alert that also reads a record lost its late page to an unrelated old sample or edit](g301-an-alert-with-a-record-lost-its-late-page.md)
+- [G302: a late breach never pages if its rule is changed, renamed or moved in the next minutes **(open)**](g302-a-late-breach-is-lost-to-an-edit.md)
+- [G303: alerts and records that read ALERTS missed a breach that came a minute late](g303-readers-of-alerts-missed-a-late-breach.md)
+- [G304: one old sample of another metric marks right records as incomplete **(open)**](g304-one-old-sample-marks-right-records.md)
+- [G306: one host's late samples paged another host's ended alert again, if ALERTS did not have it](g306-a-look-paged-an-ended-alert-again.md)
+- [G307: a look paged falsely if the alert reads a record that comes later in its group](g307-a-look-read-a-later-rules-record.md)
+- [G308: after a deletion of some time, a look paged for past windows that had all their samples](g308-a-look-paged-for-a-deletion.md)
+- [G321: after a resharding, an HA pair's target that was 70 s late paged](g321-a-moved-pair-that-is-late-pages.md)
+- [G322: a resharding during a hold withholds the pages of punctual series **(open)**](g322-a-resharding-in-a-hold-withholds-punctual-pages.md)
+- [G365: a named host that ended just after its backlog withheld other hosts' aggregates](g365-a-host-that-ends-with-its-backlog-holds-all-aggregates.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -424,7 +435,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U701: a cut site whose series share one instance pages falsely **(open)**](u701-a-cut-site-with-one-instance-pages.md)
 - [V100: a backlog whose oldest points came last paged falsely, and lost a page](v100-a-backlog-whose-oldest-points-come-last.md)
 - [V101: a host that died while its node was away did not page](v101-a-host-that-died-while-its-node-was-away.md)
-- [V102: tenants that flood a slow intake hold all others **(open)**](v102-two-flooding-tenants-hold-all-others.md)
+- [V102: tenants that flood a slow intake hold all others](v102-two-flooding-tenants-hold-all-others.md)
 - [V1250: hosts that were cut off from one of two nodes paged falsely](v1250-several-hosts-at-a-node-were-taken-for-one.md)
 - [V1251: rules stood for as long as the nodes' date was ahead](v1251-rules-stood-for-as-long-as-the-date-was-ahead.md)
 - [V1252: the page of the last host at a node came late](v1252-the-last-host-at-a-node-pages-late.md)
@@ -441,7 +452,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Rules and the pager
 
 - [A13: a recording rule that catches up sees newer values than it would have on time](a13-a-recording-rule-that-catches-up-sees.md)
-- [A14: what rules recorded under a wrong future date stays **(open)**](a14-what-rules-recorded-under-a-wrong-future.md)
+- [A14: what rules recorded under a wrong future date stays](a14-what-rules-recorded-under-a-wrong-future.md)
 - [A31: a true alert near a gap comes only as a report, which routes can miss **(open)**](a31-a-true-alert-near-a-gap-comes.md)
 - [A33: a cluster that starts with its clocks ahead finds no data, and pages **(open)**](a33-a-cluster-that-starts-with-its-clocks.md)
 - [A34: while most nodes are down, a cluster without `--alertmanager` tells nobody **(open)**](a34-while-most-nodes-are-down-a-cluster.md)
@@ -462,7 +473,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E343: a shortened page loses the annotation that was its address](e343-a-shortened-page-loses-its-address.md)
 - [E344: a dead man's switch is fed for six hours after Tidemark has died](e344-a-heartbeat-alert-outlives-tidemark-by-six-hours.md)
 - [E345: a second post of an alert cuts it short, so it resolves and pages again](e345-a-second-post-cuts-an-alert-short.md)
-- [E348: renaming a rule file resolves its firing alerts, and then pages for them again **(open)**](e348-renaming-a-rule-file-resolves-its-alerts-and-pages-again.md)
+- [E348: renaming a rule file resolves its firing alerts, and then pages for them again](e348-renaming-a-rule-file-resolves-its-alerts-and-pages-again.md)
 - [E384: a later tenant of a name is paged with the deleted tenant's alert, and sees its labels](e384-a-later-tenant-is-paged-for-the-deleted-one.md)
 - [E400: a mail server that takes over 15 s is never paged, or gets the page again and again](e400-a-slow-receiver-is-never-paged.md)
 - [E401: one lost connection to an HTTPS Alertmanager stops all pages for a quarter of an hour](e401-a-dead-http2-connection-stops-all-pages.md)
@@ -477,6 +488,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G202: receivers that hang kept a healthy receiver's pages back for minutes](g202-hanging-receivers-delay-a-healthy-ones-pages.md)
 - [G203: two layouts of templates still paged other people than Alertmanager does](g203-templates-still-load-in-another-order.md)
 - [G204: a receiver that had been mended still waited for the attempt that hung](g204-a-mended-receiver-waits-for-the-hanging-attempt.md)
+- [G305: on a real clock, a late page that was silenced throughout still paged](g305-a-late-page-never-got-its-survey.md)
 - [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
 - [N5: alerts that shared a group paged as firing after they had resolved](n5-alerts-that-shared-a-group-page-again.md)
 - [N6: after a change of `external_labels`, firing alerts stayed firing for a week](n6-external-labels-keep-alerts-firing.md)
@@ -757,17 +769,17 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E318: a full stop keeps a `loss_accepted_until` in the future, which hides every later loss](e318-a-full-stop-keeps-a-future-acceptance.md)
 - [E319: a restore that takes a few minutes pages falsely on recorded series](e319-a-slow-restore-pages-on-recorded-series.md)
 - [E320: a restore from a bucket that was added later lacks whole partitions, and exits with 0](e320-a-bucket-restore-lacks-blocks-not-yet-moved.md)
-- [E346: `rules test` fails tests that pass in promtool **(open)**](e346-rules-test-disagrees-with-promtool.md)
+- [E346: `rules test` fails tests that pass in promtool](e346-rules-test-disagrees-with-promtool.md)
 - [E347: `apply` skips the check of external labels if the same folder sets them](e347-apply-skips-the-check-of-external-labels.md)
 - [E374: `tidemark apply` does not set a value that equals the present one, so the administrator's later changes replace it](e374-apply-does-not-set-a-value-that-equals-the-present-one.md)
 - [E376: `tidemark apply` says "Nothing to change." from a node's stale settings, and exits with 0](e376-apply-at-a-stale-node-changes-nothing.md)
 - [E377: `apply` never settles for a budget with `values: {}`](e377-apply-never-settles.md)
-- [E379: "Get started" cannot be followed with a token that expires **(open)**](e379-get-started-fails-with-an-expiring-token.md)
+- [E379: "Get started" cannot be followed with a token that expires](e379-get-started-fails-with-an-expiring-token.md)
 - [E383: `apply` changes the tenant before it finds a file's fault, and misreads some files](e383-apply-finds-a-files-fault-midway.md)
 - [E431: one block that is cut short fails other tenants' reads and late writes](e431-a-short-object-fails-other-tenants-reads.md)
 - [E432: a block whose object in S3 is empty can never be given up](e432-an-emptied-object-cannot-be-given-up.md)
 - [E434: giving up a lost block pages at once for the samples that are about to be restored](e434-giving-up-a-block-pages-for-its-samples.md)
-- [E504: one sender ends the wait for all after a restore **(open)**](e504-one-sender-ends-the-wait-for-all-after.md)
+- [E504: one sender ends the wait for all after a restore](e504-one-sender-ends-the-wait-for-all-after.md)
 - [E531: senders that come before a restore keep the wrong labels **(open)**](e531-senders-that-come-before-a-restore-keep-the.md)
 - [F1090: a restore brought back a retention rule, which then deleted the cluster's points](f1090-a-restore-brings-back-a-retention-rule.md)
 - [F1092: retention rules deleted restored points before the rule groups that read them were loaded](f1092-retention-rules-run-ahead-of-a-restore.md)
@@ -780,6 +792,13 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G147: an import merges the series of Thanos's blocks that differ only in a label which it leaves out](g147-an-import-merges-thanos-blocks-whose-labels-it-drops.md)
 - [G149: once retention is raised, `replay --record` records from expired samples, and exits with 0](g149-a-replay-records-from-expired-samples-once-retention-is-raised.md)
 - [G150: after a restore or an import, a record of deltas counts some twice, or leaves some out](g150-a-moved-record-of-deltas-counts-twice.md)
+- [G320: a read that outgrows the block cache fetches its blocks hundreds of times](g320-a-read-beyond-the-cache-fetches-it-for-each-series.md)
+- [G341: after a stopped restore, a newer backup leaves the older one's rules](g341-a-newer-backup-after-a-stopped-restore-keeps-old-rules.md)
+- [G343: a tenant whose restore has not ended answers short as complete](g343-a-half-restored-tenant-answers-short-as-complete.md)
+- [G344: one overlap of two processes made `rules replay` fail for good](g344-one-stray-sample-stops-a-replay.md)
+- [G345: an import from a tenant with a retention rule never carries on](g345-an-import-from-tidemark-never-resumes.md)
+- [G349: an import with a token that has a selector lacked the source's notes, and exited with 0](g349-an-import-with-a-selector-token-lacks-the-notes.md)
+- [G350: an import failed if the source's proxy passed on only remote read](g350-an-import-fails-behind-a-proxy-that-routes-only-read.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -855,7 +874,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [U200: a restore of ten times a node's room makes it refuse some live writes **(open)**](u200-a-very-large-restore-refuses-some-live-writes.md)
 - [U312: an import that exited with 0 was short, or merged two series](u312-an-import-was-short-or-merged.md)
 - [V300: replicas that all have a copy of the bucket seal into the copy **(open)**](v300-every-replica-with-a-copy-of-the-bucket.md)
-- [V302: after the bucket loses a head, two leaders can mark a log that lacks nothing **(open)**](v302-a-lost-head-can-mark-a-whole-log.md)
+- [V302: after the bucket loses a head, two leaders can mark a log that lacks nothing](v302-a-lost-head-can-mark-a-whole-log.md)
 - [V950: a restore without the secrets' key removed `alertmanager_urls`](v950-a-restore-without-the-key-removed-alertmanagers.md)
 - [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
 - [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
@@ -921,16 +940,16 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 ## Tenants, strangers and overload
 
 - [A41: 30,000 tenants do not recover from a minute without the load balancer **(open)**](a41-30000-tenants-do-not-recover-from-a.md)
-- [A42: with too few cores a cluster stores almost nothing for minutes **(open)**](a42-with-too-few-cores-a-cluster-stores.md)
+- [A42: with too few cores a cluster stores almost nothing for minutes](a42-with-too-few-cores-a-cluster-stores.md)
 - [A43: a query hung once for 60 s](a43-a-query-hung-once-for-60-s.md)
 - [A44: a panic in applying the log stops every replica's node **(open)**](a44-a-panic-in-applying-the-log.md)
 - [A45: some memory is in no budget **(open)**](a45-some-memory-is-in-no-budget.md)
 - [A48: a node with a doubtful disk waits for an operator **(open)**](a48-a-node-with-a-doubtful-disk-waits.md)
 - [A51: a token outlasts the token or sign-in that made it](a51-a-token-outlasts-the-token-or-signin.md)
-- [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding **(open)**](a54-without-an-admin-token-a-header-passes.md)
+- [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding](a54-without-an-admin-token-a-header-passes.md)
 - [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
 - [A56: writes failed for over 10 s as a mute node came back to 512 partitions](a56-writes-failed-for-over-10-s-as.md)
-- [A57: with deletions and power cuts on small nodes, queries take over 10 s **(open)**](a57-with-deletions-and-power-cuts-on-small.md)
+- [A57: with deletions and power cuts on small nodes, queries take over 10 s](a57-with-deletions-and-power-cuts-on-small.md)
 - [A63: the UI can save a rule twice](a63-the-ui-can-save-a-rule-twice.md)
 - [A64: four of six runs at a sixth of Harborlight did not finish **(open)**](a64-four-of-six-runs-at-a-sixth.md)
 - [A67: some failures of fault tests have no known cause **(open)**](a67-some-failures-of-fault-tests-have-no.md)
@@ -962,8 +981,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E170: the 512 keys of host tags count for all time, so a host with two tags can lose both](e170-keys-of-host-tags-are-used-up-for-good.md)
 - [E171: a Datadog Agent's change of tags ends a live series of another sender **(open)**](e171-an-agents-new-tag-ends-another-senders-series.md)
 - [E172: a rule that keeps `env=prod` drops a new production host's backlog, with 202](e172-a-keep-rule-drops-a-new-hosts-backlog.md)
-- [E256: refused writes still make tenants, until no tenant can make a series, even after a restart **(open)**](e256-refused-writes-make-tenants-without-bound.md)
-- [E257: groups that record one metric load ever more slowly, even with the labels that should cure that **(open)**](e257-labelled-groups-of-one-metric-still-load-slowly.md)
+- [E256: refused writes still make tenants, until no tenant can make a series, even after a restart](e256-refused-writes-make-tenants-without-bound.md)
+- [E257: groups that record one metric load ever more slowly, even with the labels that should cure that](e257-labelled-groups-of-one-metric-still-load-slowly.md)
 - [E314: a restore forgets `token revoke-person`, so a revoked sign-in is an administrator's again](e314-a-restore-forgets-revoked-people.md)
 - [E315: a drop rule on `_default` may name a host tag, and then drops the hosts that it should keep](e315-a-default-drop-rule-drops-tagged-hosts.md)
 - [E370: a revoked person deletes series, and makes a token that lasts, at a node that was paused](e370-a-revoked-person-makes-a-lasting-token.md)
@@ -977,46 +996,54 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E386: a `write` token can turn off `rate` of any of its tenant's metrics, for years](e386-a-write-token-turns-off-rates-for-good.md)
 - [E405: another client's access token signs in, if it has the standard's form](e405-another-clients-access-token-signs-in.md)
 - [E406: `revoke-person` by email says that all is revoked, and revokes nothing](e406-revoking-a-person-by-email-does-nothing.md)
-- [E408: a tenant over its rate stalls its neighbours on a shared gRPC connection **(open)**](e408-a-refused-tenant-stalls-a-shared-grpc-channel.md)
+- [E408: a tenant over its rate stalls its neighbours on a shared gRPC connection](e408-a-refused-tenant-stalls-a-shared-grpc-channel.md)
 - [E507: one honest sender is taken for two](e507-one-honest-sender-is-taken-for-two.md)
 - [E508: two senders still mix in one series **(open)**](e508-two-senders-still-mix-in-one-series.md)
 - [E514: dashboards miss 200 ms while a zone is dark **(open)**](e514-dashboards-miss-200-ms-while-a-zone-is.md)
 - [E515: pages are minutes late with irregular senders **(open)**](e515-pages-are-minutes-late-with-irregular-senders.md)
 - [E516: a flood of writes slows everybody's dashboards **(open)**](e516-a-flood-of-writes-slows-everybodys-dashboards.md)
 - [E521: a token that was revoked since a backup can write again **(open)**](e521-a-token-that-was-revoked-since-a-backup.md)
-- [E523: imported tokens outlast the token that imported them **(open)**](e523-imported-tokens-outlast-the-token-that-imported-them.md)
+- [E523: imported tokens outlast the token that imported them](e523-imported-tokens-outlast-the-token-that-imported-them.md)
 - [E525: a date that is wrong from the founding expires samples **(open)**](e525-a-date-that-is-wrong-from-the-founding.md)
 - [E526: a second cluster can be founded without a bucket **(open)**](e526-a-second-cluster-can-be-founded-without-a.md)
 - [E527: a recovery takes the wrong side of a fork with equal terms](e527-a-recovery-takes-the-wrong-side-of-a.md)
-- [E528: a new node must get the whole catalog in one call **(open)**](e528-a-new-node-must-get-the-whole-catalog.md)
+- [E528: a new node must get the whole catalog in one call](e528-a-new-node-must-get-the-whole-catalog.md)
 - [E530: a refused value may stand after a block is given up **(open)**](e530-a-refused-value-may-stand-after-a-block.md)
 - [E533: a flood of connections holds all tenants' alerts **(open)**](e533-a-flood-of-connections-holds-all-tenants-alerts.md)
 - [E534: a large Influx integer is rounded **(open)**](e534-a-large-influx-integer-is-rounded.md)
 - [E536: an outage's backlog slows dashboards and writes **(open)**](e536-an-outages-backlog-slows-dashboards-and-writes.md)
 - [E537: a restarted node takes up to 34 s to be ready **(open)**](e537-a-restarted-node-takes-up-to-34-s.md)
 - [E538: leaders change 2.6 times a second in health **(open)**](e538-leaders-change-26-times-a-second-in-health.md)
-- [E539: the benchmark cannot audit the largest tenant **(open)**](e539-the-benchmark-cannot-audit-the-largest-tenant.md)
+- [E539: the benchmark cannot audit the largest tenant](e539-the-benchmark-cannot-audit-the-largest-tenant.md)
 - [F1000: a convoy that was overdue before it had started crashed its node](f1000-an-overdue-convoy.md)
 - [F1091: a drop rule that was copied from Prometheus dropped other series here](f1091-a-copied-drop-rule-drops-other-series.md)
 - [F1120: a team could get past the administrator's limits **(open)**](f1120-a-team-passed-its-ceilings.md)
 - [F1121: a replay missed an alert that keep_firing_for was holding](f1121-a-replay-missed-a-kept-alert.md)
 - [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
 - [G100: a node that returns rejects new series of a tenant that has room, and lets a full one double](g100-a-returning-node-rejects-series-of-an-empty-tenant.md)
-- [G101: a node that wakes from a pause names series, and drops exemplars, by settings that have been changed **(open)**](g101-a-woken-node-writes-by-old-settings.md)
-- [G103: a request that is retried across a change of naming is stored twice **(open)**](g103-a-retry-across-a-change-of-naming-counts-twice.md)
-- [G104: a change of naming has running series rejected by a limit that they fit in **(open)**](g104-a-change-of-naming-rejects-running-series.md)
+- [G101: a node that wakes from a pause names series, and drops exemplars, by settings that have been changed](g101-a-woken-node-writes-by-old-settings.md)
+- [G103: a request that is retried across a change of naming is stored twice](g103-a-retry-across-a-change-of-naming-counts-twice.md)
+- [G104: a change of naming has running series rejected by a limit that they fit in](g104-a-change-of-naming-rejects-running-series.md)
 - [G141: an import shuts out the tenant's live writes](g141-an-import-shuts-out-live-writes.md)
 - [G143: two delta histograms that differ count once, wherever one of their numbers is equal](g143-delta-histograms-that-differ-count-once.md)
 - [G144: two processes with the same resource mix in one series for good, with 200 and no warning](g144-two-processes-with-one-resource-mix-unnoticed.md)
 - [G145: after an outage, a backlog's ended pods fill a series budget, and both the backlog and the running pods are rejected](g145-a-backlog-of-ended-pods-fills-a-budget.md)
-- [G220: two writers with the same timestamps took turns in their series **(open)**](g220-two-writers-on-one-clock-mixed.md)
+- [G220: two writers with the same timestamps took turns in their series](g220-two-writers-on-one-clock-mixed.md)
 - [G221: at a limit, one stray sample had a running series' sender refused](g221-a-stray-sample-shut-out-a-running-series.md)
 - [G222: rules saw half the rate of a sender that outlived a canary](g222-a-rule-saw-half-the-rate-of-a-survivor.md)
 - [G223: an indented Influx line with a bad byte was stored under another tag value](g223-an-indented-influx-line-got-another-tag.md)
-- [G224: a resharding mixes two writers that had been told apart **(open)**](g224-a-resharding-mixes-two-writers-again.md)
+- [G224: a resharding mixes two writers that had been told apart](g224-a-resharding-mixes-two-writers-again.md)
 - [G225: an expired token still changed settings if its chunked body was not ended](g225-an-unended-body-escapes-the-second-check.md)
 - [G226: one sample that was stored apart had a tenant's export retry without end](g226-one-stray-sample-stopped-an-export.md)
 - [G228: before the upgrade was finalized, one stray sample cost the running sender five minutes](g228-before-finalizing-a-stray-sample-cost-five-minutes.md)
+- [G340: one sender whose start time wobbled was taken for dozens of writers](g340-a-wobbling-start-made-many-writers.md)
+- [G342: a delta histogram counted twice if it was stored at both cluster versions](g342-a-retry-across-finalizing-doubled-a-delta-histogram.md)
+- [G347: with a drop rule, a Datadog flush that reports other hosts was refused for each in turn](g347-a-flush-with-other-hosts-waits-for-each-in-turn.md)
+- [G348: an Influx line after a comment with an open quote was stored with another tag](g348-an-influx-line-after-a-comment-gets-another-tag.md)
+- [G351: a deletion by a host tag beyond the first 512 took other series than its preview](g351-a-deletion-by-an-unlisted-host-tag-takes-other-series.md)
+- [G364: a keep rule dropped a new host's samples that another Agent reported](g364-a-keep-rule-drops-a-host-that-another-agent-reports.md)
+- [G410: a slow count of dropped series has others rejected](g410-a-slow-count-of-dropped-series-rejects-others.md)
+- [G440: a followed cluster's tokens outlast the token that ran `follow` **(open)**](g440-a-followed-clusters-tokens-outlast-who-ran-follow.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
 - [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
@@ -1048,7 +1075,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [T600: a later tenant of a name reads the deleted tenant's points, while a partition has no majority](t600-a-later-tenant-reads-the-deleted-ones-points.md)
 - [T606: refusals at InfluxDB 1's `/write` tell the tenant the nodes' ids](t606-influxdb-1-names-the-nodes.md)
 - [T641: restored or imported history takes the room of live series](t641-restored-history-shuts-out-live-series.md)
-- [T760: a burst overfills a follower that was away **(open)**](t760-a-burst-overfills-a-follower-that-was-away.md)
+- [T760: a burst overfills a follower that was away](t760-a-burst-overfills-a-follower-that-was-away.md)
 - [T880: while the bucket is down, one old point holds its tenant's alerts on live points](t880-one-old-point-holds-every-alert.md)
 - [T881: a restore over a lost block stalled, and did not say why](t881-a-restore-hangs-on-a-lost-block.md)
 - [T1070: a blocked query also blocks one whose strings differ by spaces](t1070-a-block-ignores-spaces-in-strings.md)
@@ -1123,14 +1150,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E137: a pair shows a series for five minutes after both servers have ended it, and pages](e137-a-pair-shows-an-ended-series-for-five-minutes.md)
 - [E138: a slow pair's graph has another value than its instant query](e138-a-slow-pairs-graph-is-not-its-instant-query.md)
 - [E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long **(open)**](e139-reloads-a-minute-apart-double-a-pairs-sums.md)
-- [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples **(open)**](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
+- [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
 - [E372: usage is too low, and says that it is complete, while a node is away](e372-usage-is-short-and-complete-while-a-node-is-away.md)
-- [E373: a recording rule that is saved during a rejection hides it **(open)**](e373-a-newer-recording-rule-hides-a-rejection.md)
+- [E373: a recording rule that is saved during a rejection hides it](e373-a-newer-recording-rule-hides-a-rejection.md)
 - [E430: after a lost block is given up, hosts have their former tags in answers that are complete](e430-a-lost-change-of-host-tags-is-unmarked.md)
 - [E433: a remote read that a retention rule has cut short has no warning](e433-remote-read-hides-a-retention-rules-cut.md)
 - [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries](e435-a-long-query-takes-a-busy-link-for-an-outage.md)
 - [E437: a restore turns the marked answers over a lost block into short ones that are complete](e437-a-restore-drops-the-mark-of-a-lost-block.md)
-- [E438: one paused node briefly marks reads that name a tenant without samples **(open)**](e438-one-failed-node-marks-reads-that-name-a-new-tenant.md)
+- [E438: one paused node briefly marks reads that name a tenant without samples](e438-one-failed-node-marks-reads-that-name-a-new-tenant.md)
 - [E503: a cluster that is restored from a backup calls its answers complete for the time since](e503-a-restored-cluster-is-short-and-complete.md)
 - [E520: a pair's answer can mix its replicas **(open)**](e520-a-pairs-answer-can-mix-its-replicas.md)
 - [E532: groups that read ahead into each other record other values **(open)**](e532-groups-that-read-ahead-into-each-other-record.md)
@@ -1139,24 +1166,25 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E602: a dashboard's mark goes before its old value](e602-a-dashboards-mark-goes-before-its-old-value.md)
 - [E603: an edit during a save is lost](e603-an-edit-during-a-save-is-lost.md)
 - [E604: a number that the form cannot read is deleted or misread](e604-a-number-that-the-form-cannot-read-is.md)
-- [E605: a host that is retired in the UI pages all the same **(open)**](e605-a-host-that-is-retired-in-the-ui.md)
-- [E606: the alerts page hides Tidemark's own notices **(open)**](e606-the-alerts-page-hides-tidemarks-own-notices.md)
+- [E605: a host that is retired in the UI pages all the same](e605-a-host-that-is-retired-in-the-ui.md)
+- [E606: the alerts page hides Tidemark's own notices](e606-the-alerts-page-hides-tidemarks-own-notices.md)
 - [E607: a budget's preview ignores its exceptions](e607-a-budgets-preview-ignores-its-exceptions.md)
 - [E608: a budget with a matcher for its label limits nothing](e608-a-budget-with-a-matcher-for-its-label.md)
 - [E609: a budget stops being enforced without a question](e609-a-budget-stops-being-enforced-without-a-question.md)
-- [E610: typed text is lost without a question **(open)**](e610-typed-text-is-lost-without-a-question.md)
-- [E611: a receiver that cannot be reached looks healthy **(open)**](e611-a-receiver-that-cannot-be-reached-looks-healthy.md)
+- [E610: typed text is lost without a question](e610-typed-text-is-lost-without-a-question.md)
+- [E611: a receiver that cannot be reached looks healthy](e611-a-receiver-that-cannot-be-reached-looks-healthy.md)
 - [E612: a dashboard with a fixed end keeps its error](e612-a-dashboard-with-a-fixed-end-keeps-its.md)
-- [E613: an import of a dashboard leaves things out unsaid **(open)**](e613-an-import-of-a-dashboard-leaves-things-out.md)
-- [E614: a runbook's link is cut short **(open)**](e614-a-runbooks-link-is-cut-short.md)
-- [E615: six smaller faults of the UI **(open)**](e615-smaller-faults-of-the-ui.md)
+- [E613: an import of a dashboard leaves things out unsaid](e613-an-import-of-a-dashboard-leaves-things-out.md)
+- [E614: a runbook's link is cut short](e614-a-runbooks-link-is-cut-short.md)
+- [E615: six smaller faults of the UI](e615-smaller-faults-of-the-ui.md)
 - [F1100: a retention rule made panels with a regular expression panic](f1100-a-retention-rule-makes-panels-panic.md)
 - [G140: once a pair's series is continued at a longer interval, ranges stop at the handover, and alerts on them never page](g140-a-rule-moved-from-a-pair-hides-its-new-samples.md)
 - [G227: `diff` reported a difference right after an `apply` by a token of another rank](g227-diff-differed-after-an-apply-of-another-rank.md)
 - [G244: a second restore into a cluster is not marked, though the command says so](g244-a-second-restore-is-not-marked.md)
 - [G245: the standby of a restored cluster drops the mark of its gap](g245-a-standby-drops-a-restores-mark.md)
-- [G246: a restore's mark begins after the backup's watermark **(open)**](g246-a-restores-mark-begins-too-late.md)
-- [G247: a tenant that is newer than the backup loses all, unmarked **(open)**](g247-a-tenant-newer-than-the-backup-is-not-marked.md)
+- [G246: a restore's mark begins after the backup's watermark](g246-a-restores-mark-begins-too-late.md)
+- [G247: a tenant that is newer than the backup loses all, unmarked](g247-a-tenant-newer-than-the-backup-is-not-marked.md)
+- [G430: a pair had no rate over two intervals just after a takeover, if its clocks differed](g430-a-short-rate-was-missing-at-a-takeover.md)
 - [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
 - [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
 - [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
@@ -1298,7 +1326,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [W1103: the form for a receiver changed other routes](w1103-the-receivers-form-changed-other-routes.md)
 - [W2100: without `up`, a stamped series of one scrape can overlap its successor **(open)**](w2100-a-stamped-series-of-one-scrape.md)
 - [W2102: without the catalog, a late part of an unannounced flush doubles a sum](w2102-a-late-part-of-an-unannounced-flush.md)
-- [W2150: a series that only a half's last scrape has seen is left out unmarked **(open)**](w2150-a-series-of-a-halfs-last-scrape.md)
+- [W2150: a series that only a half's last scrape has seen is left out unmarked](w2150-a-series-of-a-halfs-last-scrape.md)
 - [W2500: a panel over an HA pair is 17 times as slow once its tenant is resharded **(open)**](w2500-a-panel-of-a-resharded-pair-is-slow.md)
 - [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
 - [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)

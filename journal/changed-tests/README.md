@@ -10,6 +10,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A bystander's wait, and sites of three hosts](a-bystanders-wait-and-sites-of-three.md)
 - [A fixture's hold, and confirmation](a-fixtures-hold-and-confirmation.md)
 - [The test of a halted replica has a larger log](a-halted-replicas-larger-log.md)
+- [The marked tests of V302 and A44](a-late-proposal-of-a-line.md)
 - [A member's copy, and a deletion that is repeated](a-members-copy-and-a-repeated-deletion.md)
 - [A new pod's page after a quick restart](a-new-pod-after-a-quick-restart.md)
 - [A new scope, and the first runs of `team` and the crowd](a-new-scope-and-a-crowd.md)
@@ -23,6 +24,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [A host that sends a request for each pod](a-request-for-each-pod.md)
 - [A request that would fill a small node](a-request-that-would-fill-a-small-node.md)
 - [A second cause that came only by chance](a-second-cause-by-chance.md)
+- [The sender in the test of two regions stopped](a-sender-that-stops-at-two-regions.md)
 - [A silence that starts within a step of the clocks](a-silence-within-a-step.md)
 - [A site that shrinks without stale markers](a-site-that-shrinks-without-markers.md)
 - [A slow node, and one that is only busy](a-slow-node-and-a-busy-one.md)
@@ -50,6 +52,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Late pages at an outside Alertmanager](late-pages-at-an-outside-alertmanager.md)
 - [Listed containers, and dark ways to a node](listed-containers-and-dark-ways.md)
 - [Marks after a restart with fast clocks](marks-after-a-restart-with-fast-clocks.md)
+- [Tests of moved rules, of averages in a gap and of wrong dates](moved-rules-averages-and-wrong-dates.md)
 - [Mutes by the time of a punctual alert's data](mutes-by-the-time-of-the-data.md)
 - [The tests of named sources, and of a killed zone](named-sources-and-exited-zones.md)
 - [Two mistakes of the second checker](new-series-beside-a-second-value.md)
@@ -79,6 +82,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [Five tests that the first full runs of 0.6 failed](second-writers-stale-intakes-and-notices.md)
 - [Senders in turns are refused](senders-in-turns-are-refused.md)
 - [The test of silences and the lateness](silences-and-the-lateness.md)
+- [Writers in slow turns, and through a resharding](slow-turns-and-moved-writers.md)
 - [Two marked tests of Datadog's host tags](stamps-that-merge-nothing.md)
 - [The tests of D330, of a fork's head, and of `init` beside a running cluster](storage-limits.md)
 - [The stories of recoveries confirm their tokens](stories-confirm-their-tokens.md)
@@ -99,6 +103,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of three fixes that were undone in part](three-fixes-that-were-undone-in-part.md)
 - [The tests of three fixes to rules that were narrowed](three-fixes-to-rules-that-were-narrowed.md)
 - [The marked tests of W23 and C9](turns-and-stepped-silences.md)
+- [Two tests of pairs that passed only by their seeds](two-tests-of-pairs-with-fresh-seeds.md)
 - [Two tests that raced their own ends](two-tests-that-raced-their-own-ends.md)
 - [The upgrade starts from 8159ec6b](upgrade-from-the-last-release.md)
 - [A test that waited for usage to double](usage-after-a-resharding.md)
