@@ -13,6 +13,7 @@ const (
 	// RuleOutputHeader says that the points are a recording rule's, which the tenant's rules for senders do not apply to.
 	RuleOutputHeader = "X-Tidemark-Rule-Output"
 	// NotesHeader marks each answer for a tenant's notes, and of remote read, so that an import knows Tidemark from other servers.
+	// Remote read gives "false" if the tenant has none.
 	NotesHeader = "X-Tidemark-Notes"
 	// DroppedHeader counts the points that the tenant's metric_relabel_configs took out, which is no error to a sender.
 	DroppedHeader = "X-Tidemark-Points-Dropped"

@@ -49,7 +49,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	n.deleter = deleter
 	n.tasks = append(n.tasks, deleter.Run, deleter.ForgetRecent, deleter.MirrorRecent)
 	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
-		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent(watermarks), IsStandby: n.catalog.IsStandby,
+		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent(watermarks), IsStandby: n.catalog.IsStandby, HasNotes: n.catalog.HasNotes,
 		Engine: n.trackQueries(engine), Metadata: metadataService, Clock: n.time.Checked(), Version: release.Name(), Watermark: n.shownWatermarkBy(watermarks),
 	})))
 	return engine

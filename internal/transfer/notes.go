@@ -31,10 +31,11 @@ var ErrNotesWithheld = errors.New("the source's warnings, and which of Datadog's
 
 // Notes returns the source's notes that concern a span. A source that is not Tidemark has none.
 func (r Remote) Notes(ctx context.Context, s Span) (notes catalog.Notes, _ error) {
-	if has, err := r.hasNotes(ctx, s); !has {
+	said, err := r.notesHeader(ctx, s)
+	if said == "" {
 		return notes, err
 	}
-	err := client.Retry(ctx, defaultPatience, r.Waiting, func() error {
+	err = client.Retry(ctx, defaultPatience, r.Waiting, func() error {
 		ctx, cancel := context.WithTimeout(ctx, cmp.Or(r.Patience, defaultPatience))
 		defer cancel()
 		answer, err := r.beside(ctx, "notes")
@@ -47,7 +48,9 @@ func (r Remote) Notes(ctx context.Context, s Span) (notes catalog.Notes, _ error
 		}
 		return json.NewDecoder(io.LimitReader(answer.Body, maxFrameBytes)).Decode(&notes)
 	})
-	if client.StatusOf(err)/100 == 4 {
+	if isRefused := client.StatusOf(err)/100 == 4; isRefused && said == "false" {
+		return notes, nil
+	} else if isRefused {
 		err = fmt.Errorf("%w: %w", ErrNotesWithheld, err)
 	}
 	notes.Rejections = slices.DeleteFunc(notes.Rejections, func(r tenant.Rejection) bool { return r.From > s.MaxT || r.Until < s.MinT })
@@ -56,18 +59,18 @@ func (r Remote) Notes(ctx context.Context, s Span) (notes catalog.Notes, _ error
 	return notes, err
 }
 
-// hasNotes asks by remote read itself, since a proxy may pass on nothing else. A source that refuses is left to the copy.
-func (r Remote) hasNotes(ctx context.Context, s Span) (bool, error) {
+// notesHeader asks by remote read itself, since a proxy may pass on nothing else. A source that refuses is left to the copy.
+func (r Remote) notesHeader(ctx context.Context, s Span) (string, error) {
 	nothing := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_EQ, Name: model.MetricName, Value: "tidemark_no_such_metric"}}
 	r.Warned = nil
 	answer, err := r.ask(ctx, asSamples, &prompb.Query{StartTimestampMs: s.MaxT, EndTimestampMs: s.MaxT, Matchers: nothing})
 	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Status/100 == 4 {
-		return refusal.Header.Get(client.NotesHeader) != "", nil
+		return refusal.Header.Get(client.NotesHeader), nil
 	} else if err != nil {
-		return false, err
+		return "", err
 	}
 	defer answer.Body.Close()
-	return answer.Header.Get(client.NotesHeader) != "", nil
+	return answer.Header.Get(client.NotesHeader), nil
 }
 
 // beside gets an endpoint that lies beside that of remote read.

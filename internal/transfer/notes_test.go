@@ -13,22 +13,24 @@ import (
 
 func TestOnlyRemoteReadItselfTellsWhetherASourceHasNotes(t *testing.T) {
 	for _, c := range []struct {
-		isTidemark bool
-		ofNotes    int
-		want       error
+		header  string
+		ofNotes int
+		want    error
 	}{
-		{false, http.StatusNotFound, nil},
-		{false, http.StatusServiceUnavailable, nil},
-		{true, http.StatusOK, nil},
-		{true, http.StatusForbidden, ErrNotesWithheld},
-		{true, http.StatusNotFound, ErrNotesWithheld},
+		{"", http.StatusNotFound, nil},
+		{"", http.StatusServiceUnavailable, nil},
+		{"true", http.StatusOK, nil},
+		{"false", http.StatusOK, nil},
+		{"false", http.StatusForbidden, nil},
+		{"true", http.StatusForbidden, ErrNotesWithheld},
+		{"true", http.StatusNotFound, ErrNotesWithheld},
 	} {
 		source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			isNotes := r.URL.Path == "/api/v1/notes"
 			if isNotes && c.ofNotes != http.StatusOK {
 				w.WriteHeader(c.ofNotes)
-			} else if c.isTidemark {
-				w.Header().Set(client.NotesHeader, "true")
+			} else if c.header != "" {
+				w.Header().Set(client.NotesHeader, c.header)
 				fmt.Fprint(w, `{"rejections": [{"from": 1, "until": 2}]}`)
 			}
 		}))

@@ -13,7 +13,7 @@ The route of [the notes](g142-an-import-forgets-tags-with-several-values.md) ref
 ## The fix
 
 Tidemark's remote read now says that it has notes, and an import asks that first. If the notes are then refused, the samples are copied, and `import` or `export` exits with 3 and says what is left out.
-The notes name other teams' metrics, so a token with a selector still does not get them. It is told if there are none.
+The notes name other teams' metrics, so a token with a selector still does not get them. Remote read also says if there are none, so that such a copy still exits with 0. We first opened their route to such tokens for that, which two tests of narrowed reads rightly refused.
 
 ## The test
 

@@ -63,7 +63,7 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter, checkB
 		{Pattern: "GET /admin/usage", Scope: rest.Usage, Serve: s.usage},
 		{Pattern: "GET " + CostsPath, Scope: rest.Usage, Serve: s.costs},
 		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},
-		{Pattern: "GET " + NotesPath, Scope: rest.Read, Serve: s.ownNotes, TakesFilters: true},
+		{Pattern: "GET " + NotesPath, Scope: rest.Read, Serve: s.ownNotes},
 		{Pattern: "GET " + ImportPath, Scope: rest.Write, Serve: s.importTarget},
 		{Pattern: "POST " + ImportPath, Scope: rest.Write, Serve: s.importTagKeys},
 		{Pattern: "GET /api/v1/settings", Scope: rest.Manage, Serve: s.ownSettings},

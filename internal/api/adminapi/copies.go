@@ -75,13 +75,6 @@ func (s server) ownNotes(w http.ResponseWriter, r *http.Request, id string) {
 			Samplings: t.Samplings.Ended(now, func(uint64) bool { return true }),
 		}
 	}
-	if _, hasSelector := rest.SelectorOf(r); hasSelector || r.URL.RawQuery != "" {
-		if len(notes.TagKeys.Repeated)+len(notes.Rejections)+len(notes.FormerRules)+len(notes.Samplings) > 0 {
-			rest.Fail(w, http.StatusForbidden, "they are about all of the tenant's series, so they need a token without a selector, and no filter")
-			return
-		}
-		notes = catalog.Notes{}
-	}
 	rest.JSON(w, http.StatusOK, notes)
 }
 

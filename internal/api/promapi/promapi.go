@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -56,6 +57,8 @@ type Config struct {
 	Doubt func(ctx context.Context, tenant string) error
 	// IsStandby, if set, reports whether a tenant is a copy of another cluster's.
 	IsStandby func(tenant string) bool
+	// HasNotes, if set, reports whether a copy of a tenant needs more than its samples.
+	HasNotes func(tenant string) bool
 	// Version names this build.
 	Version string
 }
@@ -104,7 +107,7 @@ func Routes(cfg Config) []rest.Route {
 	return append(routes, rest.Route{
 		Pattern: "POST /api/v1/read", Scope: rest.Read, TakesFilters: true,
 		Serve: func(w http.ResponseWriter, r *http.Request, tenant string) {
-			w.Header().Set(client.NotesHeader, "true")
+			w.Header().Set(client.NotesHeader, strconv.FormatBool(cfg.HasNotes != nil && cfg.HasNotes(tenant)))
 			read(w, r, tenant)
 		},
 	})

@@ -29,6 +29,12 @@ func (n Notes) IsEmpty() bool {
 	return len(n.Rejections)+len(n.Samplings)+len(n.ShortRecords)+len(n.FormerRules)+len(n.Learned) == 0 && n.TagKeys.IsZero() && !n.Expiring
 }
 
+// HasNotes reports whether a tenant has any that change what a copy of its samples answers.
+func (c *Catalog) HasNotes(id string) bool {
+	t, ok := c.Tenant(id)
+	return ok && len(t.TagKeys.Repeated)+len(t.Rejections)+len(t.FormerRules)+len(t.Settings.RetentionRules)+len(t.Samplings) > 0
+}
+
 // AdoptNotes adds the former rules and the hosts that a tenant lacks, unless it has been deleted since.
 type AdoptNotes struct {
 	Tenant     string `json:"tenant"`
