@@ -20,3 +20,7 @@ Seeds 9 and 10, which CI does not play, then hung now and then for a second reas
 The seeds, the histories, the time limit and the comparisons are the same. The first complete answer must still equal the control's, and the standby must have caught up before any such sample is sent.
 
 `TestATakeoverKeepsTheDeletionOfADashboard` and `TestATenantThatIsNewerThanABackupIsMarkedAfterItsRestore` have lost their marks, and check more.
+
+## The second reader's verdict
+
+As strict about what is promised, by reading. A complete answer that differs from the control's still fails at once, and the control's must now be complete itself. The workload is easier, since the test no longer shows that answers become complete with no further write and no release, but both waits are documented. The release goes to any awaited node that is not running, so it would also hide a wait for such a node that never ends. The two tests that lost their marks keep their old demands.

@@ -28,3 +28,5 @@ A later second reader judged the last three rows, by reading.
 - `TestAValueInALabelLeavesRoomForSendersAndOtherAlerts` has the same checks, and is as strict about the limits. It no longer shows that they hold, or that the other alert fires, while gaps are confirmed, as they are by default.
 - `TestAnAlertOnARangeOfRecordsGoesByThePointsThatHaveComeSince` is **not as strict**. Its workload changed because the system does less. Records whose gap was filled by backfill were audited, and can now start an alert. This test no longer has that case. The promise about late data did leave out backfill before. But R25 says, with no such exception, that an alert's recording rules are evaluated again.
 - The order of windows is as strict. The new case wants `Next` and `Last` unchanged, so a window that is skipped or taken back still fails. No run is required to reach that case.
+
+Another second reader judged the paragraph on the old limit, by reading. No limit of `TestFleets` has changed since 5805f5d4, so it is as strict as it was then. The two histories do look alike, and so no design gives both a page within 20 s and no false one. `HotService` still has **a looser limit** than it first had.

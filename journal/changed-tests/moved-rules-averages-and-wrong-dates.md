@@ -10,4 +10,4 @@
 
 ## The second reader's verdict
 
-None yet.
+By reading, the test of the moved rule is as strict, and the rule oracle is stricter, since it accepts no loss. `TestAGapJoinsNoTwoBlips` has **a looser limit**, by 20 s and for the average alone, which is the price of G148's fix. The row that now holds an average is as exact as before, and its old value asserted that bug. The test of wrong dates is **not as strict** as the marked one, since wrong records may stay if they are marked. It does demand all that the guarantees say, which never promised to replace them, and it checks that a later record is not marked.

@@ -8,3 +8,7 @@ Both take `-pair.seeds` now, and their first seed is the one that they had. Each
 | `TestASealedPairAnswersAsItsWholeHalfDoes` | 5 of 200 | A `rate` whose range has a failover may differ from the whole half's by the rise of two scrapes, since it takes an edge from the other half, as the guarantees say. All other steps and functions must still have the same bits |
 
 `TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut` has lost its mark, and now demands that the series is shown. `TestAHealthyPairAnswersAsItsPreferredServer` has every range function, where it had seven.
+
+## The second reader's verdict
+
+By reading, the test of a rolling restart is **not as strict**, and excuses somewhat more than [the guarantees](../../docs/guarantees.md#limits-of-a-pair) do. At such a step a rate may be missing over up to four intervals, where they allow that only over two. It also goes by the timestamp of the scrape that was truly last, so it can excuse a step at which the other half has a younger timestamp. The sealed pair's test is looser only for a `rate` across a failover, which the guarantees already described, so it is as strict about what is promised. The last two tests are stricter.
