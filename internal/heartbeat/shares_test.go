@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -14,13 +15,16 @@ import (
 
 const asDelta = " " + model.TemporalityLabel + "=delta"
 
+// oneNamedMachine stands for the number of any.
+const oneNamedMachine = math.MaxUint32
+
 func targetHeard(s *Sender, source, request string) uint32 {
 	r, now := s.Begin(tenant.New("a", tenant.Defaults(), 0, 1), "sender"), s.Now().UnixMilli()
 	r.From(Addressing{Name: source, Host: "lb"})
 	r.Covers(parseRequest(request), now, now)
 	r.Accepted()
-	if machine := r.active.machine; machine != watermark.SeveralShares && machine == watermark.Named(machine) {
-		return watermark.SeveralHosts // One named machine is awaited just as several are.
+	if machine := r.active.machine; machine > watermark.SeveralHosts && machine == watermark.Named(machine) {
+		return oneNamedMachine
 	}
 	return r.active.machine
 }
@@ -36,7 +40,9 @@ func TestANamedSourceIsAwaitedForItsSumsOrElseForItsOwnSeries(t *testing.T) {
 		"the same in two requests": {[]string{"orders" + asDelta, "depth"}, watermark.SeveralShares},
 		"a machine's gauge":        {[]string{"orders" + asDelta, "depth node=n"}, watermark.SeveralShares},
 		"without a count":          {[]string{"depth; width"}, watermark.SeveralHosts},
-		"a host's gauge":           {[]string{"orders" + asDelta + "; depth host=a"}, watermark.SeveralHosts},
+		"a host's gauge":           {[]string{"orders" + asDelta + "; depth host=a"}, oneNamedMachine},
+		"two hosts":                {[]string{"depth host=a; depth host=b"}, watermark.SeveralHosts},
+		"two hosts in turn":        {[]string{"depth host=a", "depth host=b"}, watermark.SeveralHosts},
 	} {
 		s, target := newIntake(), uint32(0)
 		for _, request := range c.requests {
@@ -54,6 +60,6 @@ func TestASourceThatHasOnlyAGaugeLeftSharesNothing(t *testing.T) {
 			assert.EqualValues(t, watermark.SeveralShares, targetHeard(s, "us", "depth"))
 			time.Sleep(10 * time.Second)
 		}
-		assert.EqualValues(t, watermark.SeveralHosts, targetHeard(s, "us", "depth"))
+		assert.EqualValues(t, oneNamedMachine, targetHeard(s, "us", "depth"))
 	})
 }

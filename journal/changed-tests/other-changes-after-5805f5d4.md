@@ -14,3 +14,5 @@ A second reader, who wrote none of them, read the lines that were removed from t
 | `TestAnInsecureNodeRefusesAPageThatHasPointedItsNameAtIt`, which was marked | It has moved, and its node has `--allowed-host` | Stricter, with five strange names and six good ones. It no longer has a node without that flag |
 
 The stand-ins for the log in `internal/intake`, `internal/partition` and `test/sim/alerts` have gained a `ProposeInTerm` that ignores the term. That weakens no old check, but they cannot show that refusal.
+
+Since that reading, the tests in `shares_test.go` tell the two reports apart, and have two rows for a named site.
