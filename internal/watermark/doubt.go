@@ -151,7 +151,7 @@ func (s *State) noteHeard(c *source, h Heard) {
 		if s.version >= versionExactSilences { // The silence ended with the request, which is up to a heartbeat before this tick.
 			brief = c.wasBrief(h.At)
 		}
-		if !explained && brief {
+		if !explained && (brief || s.wasJitter(c, h)) {
 			d.shorten(s.now - c.last - c.gap)
 		}
 		wasOutage = explained && !brief && h.At > c.dueBy() && c.isFollowed() && s.version >= versionKnownPauses
@@ -163,6 +163,11 @@ func (s *State) noteHeard(c *source, h Heard) {
 	if c.hear(h); wasOutage {
 		c.forgetLastPause()
 	}
+}
+
+// wasJitter reports whether the request that ends a silence is only as late as batching can make one, however seldom its source writes.
+func (s *State) wasJitter(c *source, h Heard) bool {
+	return s.version >= versionJitteredPauses && c.token == "" && h.At-c.last-c.gap <= c.team.Lateness/2
 }
 
 // shorten awaits a brief silence for about as long as it outlasted its source's usual gap.

@@ -27,4 +27,5 @@ const (
 	versionExitedZones        = 12
 	versionDeletedTroubles    = 12
 	versionResumedBacklogs    = 12
+	versionJitteredPauses     = 12
 )
