@@ -57,6 +57,18 @@ On the ruler's fake world, with 12 hosts every 15 s and a group every 30 s: `go 
 
 Those alerts all fire. A rule without a result costs what it did.
 
+**One read for both** is still not built. A benchmark of ten rules like `sum(rate(x[5m]))` on three simulated nodes showed what it would save, in one run on a busy machine:
+
+| Series a rule | Processor ms without gaps | With gaps asked first | With both in one read |
+|---|---|---|---|
+| 20 | 0.9 | 1.9 | 1.0 |
+| 1,000 | 16.9 | 31.2 | 21.4 |
+
+Its series were written as a rule's are, so the check of their timestamps was skipped, and the last two columns are both too low by that. So the query that counts the series is most of the added cost.
+But a read with an outlook today loses fused joins, the shortcut of `and`, and the upkeep of kept windows. Those must first be allowed for an outlook that asks only for gaps. Then recorders, and alerts that no label narrows, can take their gaps from their own answer.
+
+**New seeds.** With the fixes of [the look](what-a-look-may-blame.md), 134 new histories that are late within their confirmation had no false page, wrong end, lost breach or wrong record. Of 91 that are later than that, 4 lost a breach ([G400](bugs/g400-a-false-spell-covers-a-late-breach.md)). There was no processor time for 500.
+
 ## What is left
 
 - After 105 s a late host still looks dead, and pages ([E511](bugs/e511-a-host-that-is-late-for-longer-than.md)). A gap does not yet age from its series' last late write.

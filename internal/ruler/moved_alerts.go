@@ -132,27 +132,33 @@ func (s *Scheduler) leftBy(source, newest *catalog.RuleGroup) []rules.AlertRule 
 	return slices.DeleteFunc(left, func(r rules.AlertRule) bool { return still[r] })
 }
 
-// awaitsHeir reports whether one of some rules has an heir among a tenant's revisions that has had no window yet.
-func (s *Scheduler) awaitsHeir(ctx context.Context, left []rules.AlertRule, sources []*catalog.RuleGroup) bool {
-	var places []*catalog.RuleGroup
-	heirs := map[*catalog.RuleGroup][]rules.AlertRule{}
-	for _, source := range sources {
-		for _, r := range left {
-			if !source.Superseded() {
-				heirs[source] = append(heirs[source], s.equalIn(source, r)...)
+// withHeirsToCome returns the Sum of each of some rules that has an heir among a tenant's revisions which has had no window yet.
+// It takes them all at once, since a whole folder may have been renamed.
+func (s *Scheduler) withHeirsToCome(ctx context.Context, left []rules.AlertRule, sources []*catalog.RuleGroup) map[uint64]bool {
+	if len(left) == 0 {
+		return nil
+	}
+	names, sums := map[string]bool{}, map[uint64]bool{}
+	for _, r := range left {
+		names[r.Name], sums[r.Sum] = true, true
+	}
+	isNamed, isHeir := func(name string) bool { return names[name] }, func(r rules.AlertRule) bool { return sums[r.Sum] }
+	places := slices.DeleteFunc(slices.Clone(sources), func(source *catalog.RuleGroup) bool {
+		return source.Superseded() || source.UpdatedAt > s.Now()+farAhead.Milliseconds() ||
+			!slices.ContainsFunc(flowOf(s.cfg.Processors, source).AlertNames(), isNamed) || !slices.ContainsFunc(s.rosterOf(source).alerts, isHeir)
+	})
+	if len(places) == 0 {
+		return nil
+	}
+	progress, toCome := s.gather(ctx, places, false), map[uint64]bool{}
+	for _, place := range places {
+		for _, r := range s.rosterOf(place).alerts {
+			if progress[place.Created].laneOf(r).Last < place.UpdatedAt {
+				toCome[r.Sum] = true
 			}
 		}
-		if len(heirs[source]) > 0 && source.UpdatedAt <= s.Now()+farAhead.Milliseconds() {
-			places = append(places, source)
-		}
 	}
-	if len(places) == 0 {
-		return false
-	}
-	progress := s.gather(ctx, places, false)
-	return slices.ContainsFunc(places, func(place *catalog.RuleGroup) bool {
-		return slices.ContainsFunc(heirs[place], func(r rules.AlertRule) bool { return progress[place.Created].laneOf(r).Last < place.UpdatedAt })
-	})
+	return toCome
 }
 
 // awaitedHeirs returns a namesake to wait for in the place of each page whose rule has moved, and has had no window since.
@@ -162,12 +168,17 @@ func (s *Scheduler) awaitedHeirs(ctx context.Context, r Replica, tenant string, 
 	if len(sources) == 0 || !sources[0].Superseded() {
 		return nil
 	}
-	groups, waits := byGroup(sources), map[rulestate.RuleID]bool{}
+	groups, left, hasJustLeft := byGroup(sources), map[rulestate.RuleID][]rules.AlertRule{}, map[rulestate.RuleID]bool{}
+	var all []rules.AlertRule
 	for _, page := range ending {
-		if _, known := waits[page.Rule]; !known {
-			waits[page.Rule] = s.mayBeMoving(ctx, page.Rule.Key, groups[page.Rule.Group], sources)
+		if _, known := left[page.Rule]; !known {
+			left[page.Rule], hasJustLeft[page.Rule] = s.leftUnder(page.Rule.Key, groups[page.Rule.Group])
+			all = append(all, left[page.Rule]...)
 		}
-		if waits[page.Rule] {
+	}
+	toCome := s.withHeirsToCome(ctx, all, sources)
+	for _, page := range ending {
+		if hasJustLeft[page.Rule] || slices.ContainsFunc(left[page.Rule], func(r rules.AlertRule) bool { return toCome[r.Sum] }) {
 			awaited = append(awaited, notify.Namesake{Labels: page.Labels})
 		}
 	}
@@ -175,35 +186,37 @@ func (s *Scheduler) awaitedHeirs(ctx context.Context, r Replica, tenant string, 
 	return append(awaited, notify.Namesakes(r.Rules().Pages(tenant), to, labels)...)
 }
 
-// mayBeMoving reports whether a rule has left a group, and has an heir that is awaited or may be about to get one.
-func (s *Scheduler) mayBeMoving(ctx context.Context, key rulestate.RuleKey, own revisions, sources []*catalog.RuleGroup) bool {
-	var left []rules.AlertRule
+// leftUnder returns the rules of a key that have left a group, and whether one has so lately that it may be about to get an heir.
+func (s *Scheduler) leftUnder(key rulestate.RuleKey, own revisions) (left []rules.AlertRule, isRecent bool) {
 	for _, source := range own {
 		if !source.Superseded() {
 			break
 		}
 		for _, r := range s.leftBy(source, own.newest()) {
-			if r.Key != key {
-				continue
+			if r.Key == key {
+				// A command deletes groups last, but edits them in any order.
+				age := s.Now() - source.EndedAt
+				left, isRecent = append(left, r), isRecent || (!own.newest().Superseded() && 0 <= age && age < moveTakes.Milliseconds())
 			}
-			// A command deletes groups last, but edits them in any order.
-			if age := s.Now() - source.EndedAt; !own.newest().Superseded() && 0 <= age && age < moveTakes.Milliseconds() {
-				return true
-			}
-			left = append(left, r)
 		}
 	}
-	return s.awaitsHeir(ctx, left, sources)
+	return left, isRecent
 }
 
 // inheritedFrom leaves out those of some finished revisions that an heir has yet to inherit from, and their groups' later ones.
 func (s *Scheduler) inheritedFrom(ctx context.Context, tenant string, finished []*catalog.RuleGroup) []*catalog.RuleGroup {
 	sources := s.cfg.Catalog.RuleRevisions(tenant)
-	groups, kept := byGroup(sources), map[uint64]bool{}
-	return slices.DeleteFunc(finished, func(source *catalog.RuleGroup) bool {
-		if own := groups[source.Created]; len(own) > 0 && !kept[source.Created] {
-			kept[source.Created] = s.awaitsHeir(ctx, s.leftBy(source, own.newest()), sources)
+	groups, left := byGroup(sources), map[*catalog.RuleGroup][]rules.AlertRule{}
+	var all []rules.AlertRule
+	for _, source := range finished {
+		if own := groups[source.Created]; len(own) > 0 {
+			left[source] = s.leftBy(source, own.newest())
+			all = append(all, left[source]...)
 		}
+	}
+	toCome, kept := s.withHeirsToCome(ctx, all, sources), map[uint64]bool{}
+	return slices.DeleteFunc(finished, func(source *catalog.RuleGroup) bool {
+		kept[source.Created] = kept[source.Created] || slices.ContainsFunc(left[source], func(r rules.AlertRule) bool { return toCome[r.Sum] })
 		return kept[source.Created]
 	})
 }

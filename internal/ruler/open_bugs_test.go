@@ -56,3 +56,22 @@ func TestAShortRecordInALongRangePagesNobody(t *testing.T) {
 		require.Empty(t, w.runTo(700), "a false page")
 	})
 }
+
+// The rule fails until 300 s. The host's points from 100 s on come at 600 s, so its last value seems to last until 400 s.
+func TestABreachAmongLatePointsIsToldOfThoughAFalseSpellHasCoveredIt(t *testing.T) {
+	if knownbug.Open(t, "G400", "nobody was told") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly 0-110=9 110-150=1 150-200=9 200-1200=1`)
+		w.failUnseen("costly", 100, 600, 600)
+		w.fail("series", true)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: costly > 5}]}`, 0)
+		w.runTo(300)
+		w.fail("series", false)
+		pages := w.runTo(1000)
+		require.Contains(t, pages, "High{} fires")
+		require.Regexp(t, `High{} fires from 15\ds|TidemarkEarlierBreach`, pages, "nobody was told")
+	})
+}

@@ -88,6 +88,9 @@ func (f Flow) Recorders(yield func(rulestate.RuleKey, string) bool) {
 	}
 }
 
+// AlertNames returns those of the group's alerting rules.
+func (f Flow) AlertNames() []string { return f.alerts }
+
 // HasAlert reports whether the group has an alerting rule of a name.
 func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
 

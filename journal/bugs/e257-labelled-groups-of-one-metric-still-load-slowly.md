@@ -23,7 +23,7 @@ Fairly sure, from a profile: 62% of the node's time was in `rules.(*cycles).of`,
 
 A post works out its circle of groups only if some rule of the tenant reads ahead, which the texts of most groups rule out without being parsed. The ruler's graph files the recorders of a shared metric by each label that most of them fix.
 
-A post still reads the summary of each other group, so its cost grows in proportion to them. If a rule does read ahead, it is as slow as before.
+A post still reads the summary of each other group, so its cost grows in proportion to them: 5 ms at 100 groups and 16 ms at 600, in one run of the outside test. With the first version, which parsed every text with a backslash, that was 108 ms. If a rule does read ahead, it is as slow as before.
 
 ## The tests
 

@@ -31,7 +31,7 @@ We ruled out waking each group for its turn: with a write and a commit in each, 
 
 ## What is left
 
-A real cycle of recorders, or of alerts, still takes turns by polling. And each post of a group works the whole cycle out again: 1,500 such groups were not loaded after nine minutes, with or without the side lanes.
+A real cycle of recorders, or of alerts, still takes turns by polling. And the ruler works the whole cycle out again after each post. 1,500 such groups were not loaded after nine minutes, with or without the side lanes. That was while [the post itself](e257-labelled-groups-of-one-metric-still-load-slowly.md) did so too, and has not been measured since.
 
 ## The tests
 
