@@ -31,6 +31,8 @@ Area: Tenants, strangers and overload
 | A window for all writes by the node's rate before the outage | On paper: tenants on time would wait in it too, and a restart forgets the rate |
 | Garbage up to 1.5 times the least that the node had lately needed | Built. A node that is growing then collects all the time: 5% of a flooded node, against 1% |
 
+The first change at first took any tenant with a series for one that returns. So a flood in a node's first three minutes, which had made a few series through other nodes, passed for a backlog. In one run it left ordinary tenants 54 s behind, where the old build left them 18 and the mended one about 13. A tenant must now come within 20 s of the others, as `TestAFloodSoonAfterAStartIsNoBacklog` checks.
+
 On real processes, with two cores, 4,000 tenants and 60,000 points a second, about three quarters busy:
 
     tidemark-lab bench --nodes 3 --scale .2 --partitions 64 --tenants 4000 --rules 12000 --qps 20 --mix host=600,service=295,tenant=100 --fill 2m --range 2m \
@@ -71,7 +73,7 @@ A full segment now remembers how far its latest time is beyond its last, in six 
 
 | Five minutes of 450,000 points a second, on two cores | Before | After |
 |---|---|---|
-| Worst half minute, of the best | 44% | 72% |
+| Worst half minute, of the best | 39% | 65% |
 | Cores that the nodes got, by half minute | 0.6 to 1.3 | 1.2 to 1.5 |
 | Thousand points for a second of processor time, in the second half minute and the last | 291, 223 | 278, 220 |
 | Reading back, early and late, % of a node | 17, 38 | 35, 38 |

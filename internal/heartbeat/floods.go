@@ -36,7 +36,11 @@ func (w *writer) noteSurge(now int64, heldBack bool) {
 	if !w.surges(now) {
 		w.surge = surge{since: now}
 	}
-	w.surge.last, w.surge.heldBack = max(w.surge.last, now), w.surge.heldBack || heldBack
+	if heldBack && !w.surge.heldBack {
+		// A flood's first requests may be refused. Failures of long before are those of a queue that was forming.
+		w.surge = surge{since: max(w.surge.since, now-w.terms.Lateness), heldBack: true}
+	}
+	w.surge.last = max(w.surge.last, now)
 }
 
 // noteLag takes a target that is behind.

@@ -95,10 +95,21 @@ func TestATenantIsAwaitedWhileItMayBeQueuingBehindFloods(t *testing.T) {
 
 // A gateway that sends its backlog surges too, and any tenant may be in that.
 func TestABacklogThatIsHeldBackIsStillAQueue(t *testing.T) {
+	for name, failing := range map[string]int{"slow": 0, "slow and failing": 10} {
+		t.Run(name, func(t *testing.T) { drainGateway(t, failing) })
+	}
+}
+
+func drainGateway(t *testing.T, failing int) {
 	c := newCrowd(1050, throughBalancer)
 	c.answer = 400
 	c.fallBehind(10)
-	c.pass(4 * minute)
+	for range 8 {
+		for _, tenant := range c.tenants[:failing] {
+			c.queues.noteFailure(tenant, c.now)
+		}
+		c.pass(30 * second)
+	}
 	turned, longest := c.now, c.age(0)
 	c.heldBack = func(tenant int) bool { return tenant < 10 }
 	c.age = func(tenant int) int64 {

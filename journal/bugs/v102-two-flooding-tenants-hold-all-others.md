@@ -22,6 +22,7 @@ A *flood* is a tenant that the scheduler holds back for sending far more than us
 | Leave out every tenant that is held back | On paper: a gateway that sends its backlog surges too, and a quiet tenant in it would be paged for |
 | Leave out floods that have an address to themselves | On paper: behind a load balancer that names no sender, none has |
 | A flood must have been on time when it was first held back | Built, and held all tenants in one run of three. The floods' first requests had stalled the nodes for seconds, so they were late from the start |
+| Count from its first refusal, however long ago | Built. On reading it again, a gateway whose writes had failed while its queue grew passed for a flood as it drained. Refusals now count for one lateness |
 | **That, or it has lost ground since. And nothing overtakes in one queue** | Kept |
 
 Three nodes shared two cores, with 1,100 tenants and a flood of 700,000 points a second for 120 s. Each row is one run, and the host withheld 30 to 55% of the cores.
