@@ -60,8 +60,8 @@ type conn struct {
 	established, goingAway bool
 	// mute says that a write has failed, so that nothing more is sent.
 	mute bool
-	// owed has been read or dropped, and not yet given back to the connection's window.
-	owed int
+	// window is what the client may still send. owed has been read or dropped, and not yet given back.
+	window, owed int
 	// unread is the bytes of bodies that wait for their handlers, and reported how many of them the tracker knows of.
 	unread, reported int
 	// sendWindow is the connection's, and streamSendWindow what a new stream begins with.
@@ -76,7 +76,7 @@ type conn struct {
 func newConn(ctx context.Context, s *Server, raw, plain net.Conn, tracker Tracker) *conn {
 	c := &conn{
 		server: s, raw: raw, plain: plain, tracker: tracker, remote: raw.RemoteAddr().String(),
-		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamSendWindow: firstWindow,
+		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamSendWindow: firstWindow, window: firstWindow,
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, http.LocalAddrContextKey, raw.LocalAddr()))
 	c.in = bufio.NewReader(plain)
@@ -239,6 +239,9 @@ func (c *conn) open(f *http2.MetaHeadersFrame) (*stream, error) {
 
 func (c *conn) handleData(f *http2.DataFrame) error {
 	size, s := int(f.Length), c.streams[f.StreamID]
+	if c.window -= size; c.window < 0 {
+		return http2.ConnectionError(http2.ErrCodeFlowControl)
+	}
 	if s == nil || s.ended {
 		c.consumed(size)
 		if s != nil {
@@ -246,8 +249,8 @@ func (c *conn) handleData(f *http2.DataFrame) error {
 		}
 		return nil
 	}
-	// The streams' windows bound the memory, so the connection's need not be enforced.
 	if s.window -= size; s.window < 0 {
+		c.consumed(size)
 		return http2.ConnectionError(http2.ErrCodeFlowControl)
 	}
 	s.unread.Write(f.Data())
@@ -336,7 +339,7 @@ func (c *conn) lingerIfDone() {
 func (c *conn) consumed(bytes int) {
 	if c.owed += bytes; c.owed >= windowBytes {
 		_ = c.writer.WriteWindowUpdate(0, uint32(c.owed))
-		c.owed = 0
+		c.window, c.owed = c.window+c.owed, 0
 	}
 }
 

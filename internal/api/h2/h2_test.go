@@ -366,7 +366,7 @@ type scriptedConn struct {
 func (c scriptedConn) Read(p []byte) (int, error)  { return c.script.Read(p) }
 func (c scriptedConn) Write(p []byte) (int, error) { return len(p), nil }
 
-// Whatever a client sends, its connection ends, its handlers return, and all of its bodies are accounted for.
+// Whatever a client sends, its connection ends, its handlers return, and all of its window and its bodies are accounted for.
 func FuzzFrames(f *testing.F) {
 	var script bytes.Buffer
 	c := client{Framer: http2.NewFramer(&script, nil)}
@@ -386,7 +386,9 @@ func FuzzFrames(f *testing.F) {
 			defer c.mu.Unlock()
 			return c.handlers == 0
 		}, time.Minute, time.Millisecond)
-		require.Empty(t, c.streams)
+		if require.Empty(t, c.streams); c.window >= 0 {
+			require.Equal(t, allWindows, c.window+c.owed)
+		}
 		require.Zero(t, c.unread)
 		require.Zero(t, c.reported)
 	})
