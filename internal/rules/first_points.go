@@ -52,7 +52,7 @@ func (c *confirmer) countSteps(ctx context.Context, selector string, length time
 		steps[""] = 1
 		return nil
 	}
-	matrix, _, err := c.store.QueryRange(ctx, RangeQuery{Expr: expr, First: c.last, Last: c.last, Step: 1, Confirms: c.rule.Name})
+	matrix, _, err := c.store.QueryRange(ctx, RangeQuery{Expr: expr, First: c.last, Last: c.last, Step: 1, Outlook: c.outlook, Confirms: c.rule.Name})
 	if isFault(err) || errors.Is(err, ErrUnreadable) {
 		steps[""] = 1
 		return nil
