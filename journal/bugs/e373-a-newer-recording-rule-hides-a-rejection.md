@@ -2,6 +2,16 @@
 
 Area: Queries, the UI and the commands
 
+Harm: Wrong answers
+
+Cause: Unmarked answers
+
+**A part of this bug is open.**
+
+## Known issue
+
+Records that `rules replay --record` makes over the time of a second writer or of repeated deltas have no `rejected:` warning, unless their rule was running then. The command itself prints it. No test shows it yet.
+
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -27,7 +37,7 @@ Sure. `Register.widen` (ruler/serieslimit/rejections.go) works out `Rejection.Re
 
 - Saving a group first extends each rejection that its rules can read, by their ranges and offsets, to what the tenant's groups will then record.
 - A read of a recorded metric is warned for as long after a rejection as its rules reach back.
-- `rules replay --record` stops at a time whose answer has the warning, unless a read of the record will have it too. Extending old rejections for a replay was not built: a tenant keeps eight, and each extension would merge two others.
+- `rules replay --record` stops at a time in which new series were rejected, unless a read of the record will have the warning too. At first it stopped for the other causes as well, but then [one stray sample stopped it](g344-one-stray-sample-stops-a-replay.md). Extending old rejections for a replay was not built: a tenant keeps eight, and each extension would merge two others.
 
 ## The tests
 

@@ -63,7 +63,8 @@ func (r *Replay) evaluateOver(ctx context.Context, rec Member, g grid, interval 
 	return all, err
 }
 
-func isOfRejection(warning string) bool { return strings.HasPrefix(warning, "rejected:") }
+// isOfRejection leaves out the warnings of second writers and repeated deltas. One stray sample causes those, and must not stop a replay.
+func isOfRejection(warning string) bool { return strings.HasPrefix(warning, "rejected: new series of") }
 
 // checkWarned fails unless answers that read a rule's records will warn of a rejection, as the rule's own answer has.
 func (r *Replay) checkWarned(ctx context.Context, rec Member, g grid, warning string) error {
