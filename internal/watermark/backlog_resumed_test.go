@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -48,11 +49,11 @@ func (b *backlogger) store(at int64) {
 func (b *backlogger) interrupt(rng *rand.Rand, at int64) string {
 	switch kind := []Kind{Backlog, InFlight, Refused, Failed}[rng.IntN(4)]; kind {
 	case Backlog:
-		b.pass(rng.Int64N(b.terms.Horizon - 2*second))
+		b.pass(rng.Int64N(b.terms.Horizon/2 - 2*second))
 		return "a backoff"
 	case InFlight:
 		stop(b.hosts, true)
-		b.pass(rng.Int64N(20 * minute))
+		b.pass(10*second + rng.Int64N(20*minute))
 		stop(b.hosts, false)
 		b.pass(rng.Int64N(b.terms.Horizon - 2*second))
 		return "a cut"
@@ -124,4 +125,17 @@ func TestASourceThatEndsWithItsBacklogHoldsNoMoreThanAnySilentOne(t *testing.T) 
 	for _, awaited := range b.outlook(b.terms).Troubles {
 		require.Equal(t, model.SourceID("eu"), awaited.Via, "other sources' series are awaited")
 	}
+}
+
+func TestABacklogIsAwaitedThroughABackoffOfAWholeHorizon(t *testing.T) {
+	const symptom = "the watermark has passed the rest of the backlog"
+	if knownbug.Open(t, "E510", symptom) {
+		return
+	}
+	b := newBacklogger(t, outages()["a cut"])
+	for at := b.began; at < b.began+4*minute; at += 2 * second {
+		b.store(at)
+	}
+	b.pass(b.terms.Horizon - 2*second)
+	require.Less(t, b.state.MarkFor(b.terms), b.began+4*minute, symptom)
 }

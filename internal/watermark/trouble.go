@@ -107,8 +107,6 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 		t.backlog = backlog{series: h.BacklogSeries, since: s.Heard(), longest: h.Longest}
 		if trails { // It is not catching up, so its next request may be a whole interval away.
 			t.backlog.longest = h.Seen + h.Horizon
-		} else if s.isOutagesBacklog(&t) && h.Longest > h.Until { // Its next request may fail unseen, and be tried again.
-			t.backlog.longest = max(h.Longest, h.Seen+h.Horizon)
 		}
 	}
 	return t, true

@@ -2,6 +2,16 @@
 
 Area: Late data
 
+Harm: False pages
+
+Cause: Senders that fail unseen
+
+**This bug is open** for a long backoff.
+
+## Known issue
+
+If a sender fails unseen in the middle of a backlog while its source gets through, and waits over half a retry horizon before it tries again, the watermark passes what has not come.
+
 ## How it showed
 
 An outside review of f5a61808 found it in the journal and the code. `TestABacklogThatIsInterruptedKeepsTheWatermarkAtItsStart` then showed it with its first seed.
@@ -13,7 +23,7 @@ A cut or a refusal in the middle of a backlog inherited only the last three minu
 
 ## The fix
 
-The hold of an outage's backlog waits a whole horizon for the sender's next request. That time does not run while requests with points of that outage fail. If its source falls silent, that wait begins where the outage did (`watermark/backlog_order.go`). It needs cluster version 12.
+The hold of an outage's backlog waits half a horizon for the sender's next request. That time does not run while requests with points of that outage fail. If its source falls silent, that wait begins where the outage did (`watermark/backlog_order.go`). It needs cluster version 12.
 
 Two other ways lost on paper:
 
@@ -24,10 +34,12 @@ Our first try still failed after refusals. One refusal stood for the backlog's t
 
 We also kept the backlog's own hold for as long as its source was silent. That was [G365](g365-a-host-that-ends-with-its-backlog-holds-all-aggregates.md).
 
+**A whole horizon for the next request was built, and undone.** It fixed the backoff. But a backlog is followed by one of its series, and if that has ended, nothing shows that the backlog has. Four scenarios of `TestFleets` then caught up too late. A backlog would have to be followed by its sender, which a load balancer hides.
+
 ## What it costs
 
-If the series by which a backlog is followed has ended, the watermark moves up to 90 s after the last old request, where it took 45. A source that is cut off again and again, and never catches up between, keeps the watermark at its first cut.
+A source that is cut off again and again, and never catches up between, keeps the watermark at its first cut.
 
 ## The tests
 
-The test above plays backoffs, cuts and failed tries at random. `TestABacklogEndsSoonAfterItsSenderHasCaughtUp` and `TestOtherSendersFailuresDoNotProlongABacklog` are the other side. No run of real processes has shown the bug or its fix.
+`TestABacklogIsAwaitedThroughABackoffOfAWholeHorizon` is marked. The test above plays shorter backoffs, cuts and failed tries at random. `TestABacklogEndsSoonAfterItsSenderHasCaughtUp` and `TestOtherSendersFailuresDoNotProlongABacklog` are the other side. No run of real processes has shown the bug or its fix.
