@@ -61,7 +61,7 @@ A rate reaches back over a hole at its start, or PromQL would take that for the 
 - A series whose variant is its last one costs a comparison, as before. Its first write to a new leader costs one more lookup. Neither was timed.
 - A batch with a second writer is proposed alone, as it was when it lost points. The shard is read only for points that are older than the last twelve.
 - Remote read has no room for a mark, so it gets 422 for such a range unless it names a sender.
-- A contest takes up to 1,536 bytes, for 1,024. That of a series which has ended stays for 45 minutes, unless its room is needed.
+- A contest takes up to 1,792 bytes, for 1,024. That of a series which has ended stays for 45 minutes, unless its room is needed.
 
 ## What is left
 

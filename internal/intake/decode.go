@@ -41,7 +41,10 @@ func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *requ
 
 // decodeAsFirstTry decodes a request again, if it is the retry of one that was named by former settings.
 func (in *Intake) decodeAsFirstTry(ctx context.Context, body *decode.Body, j *job, r *request) error {
-	former, err := in.findFirstTry(ctx, r)
+	former, repeats, err := in.findFirstTry(ctx, r)
+	if len(repeats) > 0 {
+		in.leaveOutRepeats(j, r, repeats)
+	}
 	if former == nil {
 		return err
 	}

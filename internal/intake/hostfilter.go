@@ -32,6 +32,8 @@ type hostFilter struct {
 	// tags has the sets that those hosts have had in the request's span, once isSettled. If isUnknown, they could not be read.
 	tags                 map[string][]model.Labels
 	isSettled, isUnknown bool
+	// spared has the hosts that may be about to announce, and are not waited for.
+	spared map[string]bool
 
 	// stamps are those of the last host that was looked up.
 	host   string
@@ -68,7 +70,7 @@ func (f *hostFilter) Drops(series model.Labels) (bool, error) {
 		was := f.open[string(host)]
 		f.open[string(host)] = openHost{was.lacksKey || isKnownKey, was.isDropped || drops}
 		return false, nil
-	case f.isUnknown:
+	case f.isUnknown || f.spared[string(host)]:
 		return false, nil
 	}
 	for _, tags := range f.tags[string(host)] {
@@ -115,11 +117,10 @@ func (in *Intake) filterByHostTags(ctx context.Context, j *job, r *request) erro
 	if f.isSettled = true; len(f.open) == 0 {
 		return nil
 	}
-	// A flush waits only to save a series, and not for the hosts that its Agent reports on, which announce nothing.
+	// A flush waits only to save a series. The hosts that its Agent reports on may never announce, so their series are kept instead.
 	isAwaited := func(host string) bool {
 		wait, _ := in.awaited.Get(awaitedHost{r.Tenant, host})
-		mayAnnounce := f.agents[host] || (f.agents == nil && r.Pace == tenant.DatadogPace())
-		return f.open[host].isDropped && mayAnnounce && !r.Backfill && !wait.isOver
+		return f.open[host].isDropped && (f.agents != nil || r.Pace == tenant.DatadogPace()) && !r.Backfill && !wait.isOver
 	}
 	hosts := slices.DeleteFunc(slices.Sorted(maps.Keys(f.open)), func(host string) bool { return !f.open[host].lacksKey && !isAwaited(host) })
 	if len(hosts) > 0 {
@@ -131,6 +132,11 @@ func (in *Intake) filterByHostTags(ctx context.Context, j *job, r *request) erro
 	// Every host's wait begins with the first try.
 	silent := slices.DeleteFunc(hosts, func(host string) bool {
 		return f.isUnknown || !isAwaited(host) || !in.awaitsAnnouncement(awaitedHost{r.Tenant, host}, f.tags[host] != nil)
+	})
+	f.spared = map[string]bool{}
+	silent = slices.DeleteFunc(silent, func(host string) bool {
+		f.spared[host] = f.agents != nil && !f.agents[host]
+		return f.spared[host]
 	})
 	if len(silent) > 0 {
 		return limits.Refuse(limits.Unavailable, 5*time.Second,

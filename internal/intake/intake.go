@@ -175,6 +175,8 @@ type request struct {
 	// endings are the stale markers of the series that its own have replaced. See renaming.go.
 	endings    []model.Series
 	firstTries []firstTry
+	// lacksRepeats says that its builder no longer has all its series. See first_tries.go.
+	lacksRepeats bool
 	// formerIDs has, for its renamed series, those that they replace. See successors.go.
 	formerIDs map[model.SeriesID][]model.SeriesID
 	stamping

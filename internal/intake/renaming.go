@@ -1,15 +1,12 @@
 package intake
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/zeebo/xxh3"
 
@@ -22,14 +19,12 @@ import (
 
 // When a setting renames a tenant's series, the former ones would count beside the new for five minutes, and sums would
 // double. Stored labels do not say which series became which, but a request does: read by the former settings, it gives
-// the former names. So each live request from around a renaming, however late it comes, ends those series at the time of its own points.
+// the former names. So while a renaming is under way, each live request ends those series at the time of its own points.
 
-// findRenamed sets r.endings. It keeps no more of them than one part of a request may have.
+// findRenamed sets r.endings and r.firstTries. It keeps no more of them than one part of a request may have.
 func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 	now := j.kept.rules.Now
-	isUnderWay := func(renaming tenant.Renaming) bool {
-		return renaming.IsUnderWay(now) || (len(j.builder.Series) > 0 && renaming.Concerns(j.builder.Oldest))
-	}
+	isUnderWay := func(renaming tenant.Renaming) bool { return renaming.IsUnderWay(now) }
 	if r.Backfill || !slices.ContainsFunc(r.tenant.Renamings, isUnderWay) {
 		return
 	}
@@ -60,71 +55,26 @@ func (in *Intake) findRenamed(plain []byte, j *job, r *request) {
 		if !isUnderWay(renaming) {
 			continue
 		}
-		first := len(r.endings)
 		// A request that the former settings refuse has begun no series under them.
-		var formerIDs []model.SeriesID
+		try, formerIDs := firstTry{Renaming: renaming}, []model.SeriesID(nil)
 		_ = each(r.tenant.WithNaming(renaming.Former), func(s *model.Series) {
-			formerIDs = append(formerIDs, hasher.ID(s.Labels))
-			if !goesOn[xxh3.Hash128(s.Labels)] && room > 0 && len(s.Points)+len(s.Histograms) > 0 {
-				r.endings = append(r.endings, endingOf(s))
-				room -= maxEncodedSize(&r.endings[len(r.endings)-1])
+			if formerIDs = append(formerIDs, hasher.ID(s.Labels)); goesOn[xxh3.Hash128(s.Labels)] || room <= 0 || hasNoPoints(*s) {
+				return
+			}
+			ending := endingOf(s)
+			if room -= maxEncodedSize(&ending); firstTime(s) < renaming.At+fastClock {
+				try.add(s, ending, len(formerIDs)-1)
+			} else {
+				r.endings, try.hasLaterPoints = append(r.endings, ending), true
 			}
 		})
-		r.noteFormerIDs(ids, formerIDs)
-		if own := r.endings[first:]; slices.ContainsFunc(own, func(s model.Series) bool { return s.Points[0].T < renaming.At+fastClock }) {
-			r.firstTries = append(r.firstTries, firstTry{renaming.Former, slices.Clip(own)})
+		if r.noteFormerIDs(ids, formerIDs); len(ids) == len(formerIDs) {
+			try.ids = ids
+		}
+		if len(try.series) > 0 {
+			r.firstTries = append(r.firstTries, try)
 		}
 	}
-}
-
-// fastClock is by how many milliseconds a request that was sent before a change may be dated after it.
-const fastClock = 60_000
-
-// A firstTry is what a request would have stored if it has been sent before, under a former naming.
-type firstTry struct {
-	naming tenant.Naming
-	// series have the times of their first points.
-	series []model.Series
-}
-
-// findFirstTry returns the naming under which some of a request is stored already, or nil. Its retry must go by that, or its
-// deltas would count twice, and its gauges beside their former selves.
-func (in *Intake) findFirstTry(ctx context.Context, r *request) (*tenant.Naming, error) {
-	for _, try := range r.firstTries {
-		minT, maxT, times := int64(math.MaxInt64), int64(math.MinInt64), map[string][]int64{}
-		for _, s := range try.series {
-			at, name := s.Points[0].T, string(s.Labels.WithoutHalf())
-			minT, maxT, times[name] = min(minT, at), max(maxT, at), append(times[name], at)
-		}
-		stored, err := in.readStored(ctx, r, minT, maxT, selectorOf(try.series)...)
-		if err != nil {
-			return nil, limits.Refuse(limits.Unavailable, time.Second, "the naming of series has changed, and this node cannot see just now whether the request is a retry")
-		}
-		for _, s := range stored {
-			if slices.ContainsFunc(s.Points, func(p model.Point) bool {
-				return !value.IsStaleNaN(p.V) && slices.Contains(times[string(s.Labels)], p.T)
-			}) {
-				return &try.naming, nil
-			}
-		}
-	}
-	return nil, nil
-}
-
-// selectorOf selects some series by their metrics, and by the labels that they all have.
-func selectorOf(series []model.Series) []*labels.Matcher {
-	metrics := map[string]bool{}
-	for _, s := range series {
-		metrics[string(s.Labels.Get(model.MetricName))] = true
-	}
-	selector := []*labels.Matcher{matchAny(model.MetricName, slices.Collect(maps.Keys(metrics)))}
-	for name, text := range series[0].Labels.WithoutHalf().All() {
-		differs := func(s model.Series) bool { return !bytes.Equal(s.Labels.Get(string(name)), text) }
-		if string(name) != model.MetricName && !slices.ContainsFunc(series, differs) {
-			selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, string(name), string(text)))
-		}
-	}
-	return selector
 }
 
 // endingOf returns a stale marker in the place of a series' first point.

@@ -51,7 +51,7 @@ func (j *job) exchangeWorkspace() {
 // keepBody lets a job shed its series later, unless it will need them in any case or they were dear to decode.
 func (j *job) keepBody(body *decode.Body, r *request) {
 	b := &j.builder
-	needsSeries := b.HasMoreParts() || len(b.Exemplars) > 0 || !r.tenant.Layout.Fixed()
+	needsSeries := b.HasMoreParts() || len(b.Exemplars) > 0 || !r.tenant.Layout.Fixed() || r.lacksRepeats
 	// Backfill does not wait for a flush, and its series are often new.
 	pays := !r.Backfill && len(body.Bytes()) < b.Size()
 	if j.mayShed = pays && !needsSeries; j.mayShed {

@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -219,15 +221,58 @@ func TestGaugesOfProcessesThatStartedTogetherAreStoredApart(t *testing.T) {
 			return
 		}
 		h.asGauge()
-		spell, between := h.otlp, pick(h.random, int64(130), -700, 20_400)
+		spell, between, count := h.otlp, pick(h.random, int64(130), -700, 1370), pick(h.random, 2, 2, 7, 24) // G360
 		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
 		h.startOf = func(p written) int64 { return int64(p.writer)*between - 10*minute }
-		for w := range 2 {
-			h.stream(w, int64(w)*3*second, 8*minute, 10*second, 1, 0)
+		for w := range count {
+			h.stream(w, int64(w)*300, 3*minute, 10*second, 1, 0)
 		}
 		stored := h.play(t)[""]
-		for _, p := range stored[8:] {
-			require.Equal(t, int(stored[8].V/1e7), int(p.V/1e7), "they are mixed at %d", p.T)
+		require.NotEmpty(t, h.warnings)
+		writers := map[int]bool{}
+		for _, p := range stored {
+			writers[int(p.V/1e7)] = writers[int(p.V/1e7)] || p.T > minute
 		}
+		maps.DeleteFunc(writers, func(_ int, isLate bool) bool { return !isLate })
+		// The last to start cannot be told from those that are whole seconds before it.
+		require.LessOrEqual(t, len(writers), 1+count/8, "they are mixed")
+	})
+}
+
+// G363
+func TestCountersOfProcessesThatHaveJustStartedAreStoredApart(t *testing.T) {
+	drawWriters(t, func(t *testing.T, h *writerHistory) {
+		if h.remedy != "unit" {
+			return
+		}
+		spell, later := h.otlp, h.random.IntN(2)
+		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+		h.startOf = func(p written) int64 { return int64(p.writer^later)*second - 5*second }
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 100*second, 10*second, 1, 0)
+		}
+		stored := h.play(t)[""]
+		for _, p := range stored[4:] {
+			require.Equal(t, int(stored[4].V/1e7), int(p.V/1e7), "they are mixed at %d", p.T)
+		}
+	})
+}
+
+func TestGaugesOfProcessesThatHaveJustStartedAreStoredApart(t *testing.T) {
+	if knownbug.Open(t, "G363", "they are mixed in silence") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		h := &writerHistory{cluster: c, likeness: likenesses()["unit"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
+			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		h.asGauge()
+		spell := h.otlp
+		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+		h.startOf = func(p written) int64 { return int64(p.writer)*1370 - 5*second }
+		for w := range 2 {
+			h.stream(w, int64(w)*3*second, 100*second, 10*second, 1, 0)
+		}
+		h.play(t)
+		require.NotEmpty(t, h.warnings, "they are mixed in silence")
 	})
 }

@@ -3,10 +3,8 @@ package query
 import (
 	"context"
 	"errors"
-	"math"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -14,7 +12,7 @@ import (
 )
 
 // StoredTimes is for the cluster's own small reads. It returns the series that have points in a range, under their stored
-// labels, and only the times of those points, and which are stale markers. It fails if the answer could be short.
+// labels, with the times of those points and the values of the floats. It fails if the answer could be short.
 func (e *Engine) StoredTimes(ctx context.Context, tenant string, matchers []*labels.Matcher, minT, maxT int64) (found []model.Series, _ error) {
 	gather := func(ctx context.Context, selected [][]storage.Series, grow func(int64) error) error {
 		const bytesPerPoint = 32
@@ -25,8 +23,8 @@ func (e *Engine) StoredTimes(ctx context.Context, tenant string, matchers []*lab
 			it = s.Iterator(it)
 			for kind := it.Seek(minT); kind != chunkenc.ValNone && it.AtT() <= maxT; kind = it.Next() {
 				p := model.Point{T: it.AtT()}
-				if kind == chunkenc.ValFloat && isStaleAt(it) {
-					p.V = math.Float64frombits(value.StaleNaN)
+				if kind == chunkenc.ValFloat {
+					_, p.V = it.At()
 				}
 				points = append(points, p)
 			}
@@ -44,9 +42,4 @@ func (e *Engine) StoredTimes(ctx context.Context, tenant string, matchers []*lab
 		err = errors.New("some of the tenant's partitions cannot be read")
 	}
 	return found, err
-}
-
-func isStaleAt(it chunkenc.Iterator) bool {
-	_, v := it.At()
-	return value.IsStaleNaN(v)
 }

@@ -38,10 +38,6 @@ func (r Renaming) IsUnderWay(now int64) bool {
 	return max(now-r.At, r.At-now) < RenamingLasts.Milliseconds()
 }
 
-// Concerns reports whether a request with a point of some time may be a retry from before the change, or may have series whose
-// former selves still counted then.
-func (r Renaming) Concerns(oldest int64) bool { return oldest < r.At+RenamingLasts.Milliseconds() }
-
 // Naming returns that part of the settings.
 func (s *Settings) Naming() Naming {
 	versions := s.OTLPScopeVersionLabel

@@ -2,6 +2,16 @@
 
 Area: Tenants, strangers and overload
 
+Harm: Wrong answers
+
+Cause: Samples on their way in
+
+**This bug is open in part.**
+
+## Known issue
+
+A request that is retried over ten minutes after a change of a setting that names series, and was first stored before it, is stored twice.
+
 ## How it showed
 
 An outside test of f5a61808 found it, on the unchanged programs.
@@ -29,4 +39,10 @@ While a renaming is under way, a request with points from before it, or from its
 
 Naming each point by the settings of its own time lost on paper: whoever changes a setting and then sends older samples would get the former names.
 
-That first held for ten minutes after the change. It now goes by the request's own times, however late it comes, and from cluster version 12 the catalog keeps a tenant's last six namings for good. So a backlog ends its former series too. A live write of samples from before a renaming is therefore always decoded twice, and costs a read if its names differ. `TestASenderThatIsAwayAcrossAChangeOfNamingCountsOnce` in `internal/intake` shows it.
+## What failed
+
+Commit 2787438a kept former namings for good, and went by the request's own times, however late it came. But a stored sample with the same time is only a sign of a retry. A sender that [repeats an old line](g361-a-repeated-line-made-requests-retries.md) then counted twice without end, and [another sender's history](g362-another-buckets-history-passed-for-a-retry.md) was refused. Both are mended, but a single line with another sender's time and value still passes for its retry. That is tolerable for ten minutes after a change, and not for good, so we put the bound back.
+
+## What is left
+
+The catalog keeps a former naming for ten minutes. `TestARetryLongAfterAChangeOfNamingCountsOnce` in `internal/intake` is marked as expected to fail.

@@ -14,7 +14,7 @@ The fix of [G144](g144-two-processes-with-one-resource-mix-unnoticed.md) took an
 
 ## The fix
 
-A gauge's two starts that are within a minute of each other are two processes only if each has recurred, and they are not a whole number of seconds apart, give or take 50 ms. A plain threshold would have mixed the copies of a service that are deployed together. Counters need no such rule, since their values tell.
+A gauge's two starts that are within a minute of each other are two processes only if [each has recurred](g360-many-processes-passed-for-one-that-wobbles.md), and they are not a whole number of seconds apart, give or take 50 ms. A plain threshold would have mixed the copies of a service that are deployed together. Counters need no such rule, since their values tell.
 
 Gauges of two processes that have nothing but such starts to tell them apart still mix, as part of [E508](e508-two-senders-still-mix-in-one-series.md).
 

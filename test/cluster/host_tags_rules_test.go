@@ -55,6 +55,9 @@ func TestAFlushDoesNotWaitForTheHostsThatItsAgentReportsOn(t *testing.T) {
 		d.announce("a", "env:prod")
 		a := call("POST", base+"/datadog/api/v1/series", `{"series": [`+strings.Join(flush, ", ")+`]}`, d.headers...)
 		require.NotContains(t, a.body, "has yet to announce", rule)
+		if a.status == http.StatusAccepted { // G364
+			require.NotEmpty(t, d.sum(`{__name__="vm.cpu"}`, now), "the host may be about to announce")
+		}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// mostRenamings bounds those that a tenant keeps, since each may have a request decoded once more. There is room
+// mostRenamings bounds those that a tenant has under way, since each has every request decoded once more. There is room
 // for each setting to be changed by a command of its own.
 const mostRenamings = 6
 
@@ -22,7 +22,7 @@ func (s *state) noteRenaming(before *tenant.Tenant, c Configure) {
 	}
 	t, record := *s.tenants[before.ID], s.Tenants[before.ID]
 	all := slices.DeleteFunc(slices.Clone(record.Renamings), func(r tenant.Renaming) bool {
-		return (!r.IsUnderWay(c.At) && s.Versions.Current.WritesV11()) || reflect.DeepEqual(r.Former, former)
+		return !r.IsUnderWay(c.At) || reflect.DeepEqual(r.Former, former)
 	})
 	all = append(all, tenant.Renaming{At: c.At, Former: former})
 	record.Renamings = all[max(0, len(all)-mostRenamings):]

@@ -74,6 +74,7 @@ type contest struct {
 	// halves are the latest that points have gone to.
 	halves  []model.Rival
 	backlog backlog
+	starts  starts
 	// since and newest bound the times of all writers' points. rivalAt is what newest was when a rival was last heard.
 	since, newest, rivalAt int64
 	hasRival               bool
@@ -110,19 +111,7 @@ func (c *contest) isOfAnEarlierLife(p point) bool {
 		return false
 	}
 	w := c.find(p.writer)
-	return c.find(p.variant.ofLife(p.start).ID()) != nil || (w != nil && p.start < w.start && p.t > w.startedBy && !c.mayWobble(p, w.start))
-}
-
-// mayWobble reports whether a point's start and a later one may be the same sender's, which takes the present less its uptime.
-// Such starts are close, and either never recur or are whole seconds apart. A counter needs no such excuse, since its values tell.
-func (c *contest) mayWobble(p point, later int64) bool {
-	const second, mostWobble, jitter = 1000, 61_000, 50
-	isSettled := func(start int64) bool {
-		first := slices.IndexFunc(c.recent, func(s sample) bool { return s.start == start })
-		return first >= 0 && slices.ContainsFunc(c.recent[first+1:], func(s sample) bool { return s.start == start })
-	}
-	between := later - p.start
-	return p.variant.Kind() == Gauge && between <= mostWobble && ((between+jitter)%second <= 2*jitter || !isSettled(p.start) || !isSettled(later))
+	return c.find(p.variant.ofLife(p.start).ID()) != nil || (w != nil && p.start < w.start && p.t > w.startedBy && !c.starts.mayWobble(p, w.start))
 }
 
 // giveOwnWriter makes such a point one of a writer that has returned.

@@ -20,7 +20,7 @@ const (
 	Several uint32 = 2 << kindBits
 
 	// BytesPerContest is about the most that one takes.
-	BytesPerContest = 1536
+	BytesPerContest = 1792
 	// A contest that no write has touched for idleTime is dropped.
 	idleTime = time.Duration(longestPause) * time.Millisecond
 	// evictionSample is how many contests are looked at to find one that can be spared.

@@ -127,7 +127,7 @@ type Stream struct {
 }
 
 // Kept is what a leader keeps for a series that has one writer: its ID, and a hash of its start. Some senders move their
-// start with each point, and must not seem to change each time. So a start counts only once it is a while before the points.
+// start with each point, and must not seem to change each time. So a gauge's start counts only once it is a while before the points.
 func (v Stream) Kept(s *model.Series) uint32 {
 	const settledAfter = 2 * 60 * 1000
 	var at int64
@@ -139,7 +139,7 @@ func (v Stream) Kept(s *model.Series) uint32 {
 	case len(s.Histograms) > 0:
 		at = s.Histograms[0].T
 	}
-	if at-v.Start < settledAfter {
+	if at-v.Start < settledAfter && v.Kind() != Counter {
 		return v.ID()
 	}
 	return v.ID() | hashOfStart(v.Start)>>idBits<<idBits

@@ -70,6 +70,7 @@ func (c *contest) judge(of *Case, points []point) *Verdict {
 		if p.writer == 0 { // Such as a target_info, beside a gauge of that name.
 			continue
 		}
+		c.starts.note(p)
 		if c.isOfAnEarlierLife(p) || (p.start > 0 && of.hasHalf(p.variant.ofLife(p.start), p.t)) {
 			c.giveOwnWriter(&p)
 		}
