@@ -25,8 +25,9 @@ import (
 const (
 	// fastClock is by how many milliseconds a request that was sent before a change may be dated after it.
 	fastClock = 60_000
-	// formerReach is how far around a request's points their former series are read.
-	formerReach = 60 * 60_000
+	// The former series of an old request are read for so long around its points. A request of many targets selects far more
+	// series than it has, and goes only as far as a point counts.
+	reachOfOneTarget, reachOfMany = 60 * 60_000, 5 * 60_000
 )
 
 // A firstTry is what a request would have stored if it has been sent before, under a former naming.
@@ -136,7 +137,14 @@ func (in *Intake) readFormer(ctx context.Context, r *request, try *firstTry, has
 	for i := range try.series {
 		minT, maxT = min(minT, try.series[i].time()), max(maxT, try.series[i].time())
 	}
-	found, err := in.readStored(ctx, r, minT-tenant.RenamingLasts.Milliseconds(), min(maxT+formerReach, try.At+fastClock), selectorOf(try.series)...)
+	selector, reach := selectorOf(try.series), int64(reachOfMany)
+	if slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return model.IsTargetLabel([]byte(m.Name)) }) {
+		reach = reachOfOneTarget
+	}
+	if minT < try.At-fastClock {
+		minT -= reach
+	}
+	found, err := in.readStored(ctx, r, minT, min(maxT+reach, try.At+fastClock), selector...)
 	stored := map[model.SeriesID][]model.Point{}
 	for _, s := range found {
 		stored[hasher.ID(s.Labels)] = slices.DeleteFunc(s.Points, func(p model.Point) bool { return value.IsStaleNaN(p.V) })
