@@ -142,7 +142,16 @@ func TestAProcessMayRestartUnderOneVariant(t *testing.T) {
 }
 
 // G224: either writer may be the first to reach a series' new partition.
-func TestWritersStayApartThroughAResharding(t *testing.T) {
+func TestWritersStayApartThroughAResharding(t *testing.T) { requireApartThroughAResharding(t, true) }
+
+func TestWritersStayApartThroughAReshardingAtANodeThatHasNotHeardOfThem(t *testing.T) {
+	if knownbug.Open(t, "G431", "they are mixed again") {
+		return
+	}
+	requireApartThroughAResharding(t, false)
+}
+
+func requireApartThroughAResharding(t *testing.T, hearsNotes bool) {
 	drawWriters(t, func(t *testing.T, h *writerHistory) {
 		h.began = time.Now().Add(-8 * time.Minute).UnixMilli()
 		if spell := h.otlp; spell != nil && h.random.IntN(3) == 0 {
@@ -159,7 +168,9 @@ func TestWritersStayApartThroughAResharding(t *testing.T) {
 		for _, s := range h.sendings {
 			h.change(func() {
 				noted := wide
-				noted.Rejections = h.rejections[h.id]
+				if hearsNotes {
+					noted.Rejections = h.rejections[h.id]
+				}
 				h.tenants[h.id] = &noted
 			})
 			require.Equal(t, 2, h.send(s).Code/100)
@@ -176,8 +187,8 @@ func TestWritersStayApartThroughAResharding(t *testing.T) {
 			require.NoError(t, set.Read(t.Context(), i, &samples))
 			values = append(values, samples.V...)
 		}
-		require.Len(t, values, 43)
 		require.False(t, slices.ContainsFunc(values, func(v float64) bool { return int(v/1e7) != int(values[0]/1e7) }), "they are mixed again")
+		require.Len(t, values, 43)
 	})
 }
 

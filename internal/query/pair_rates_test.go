@@ -139,7 +139,10 @@ func requireOneServersRate(t *testing.T, r *rand.Rand) {
 							}
 							least, most := max(1-mostOff, 1e-9), 1+mostOff
 							if mostSkew > 0 && p.seemsStopped(h, at, interval) {
-								least, most = 0, 1+2*mostOff // Its samples may span as little as half an interval.
+								least, most = 0.25, 1+2*mostOff // Its samples may span as little as half an interval.
+								if intervals == 2 {
+									least = 0
+								}
 							}
 							if !(least <= share && share <= most) {
 								t.Fatalf("%s is %v of the true one at step %d, with a skew of %v and the scrapes %.3f", expr, share, step, h.skew,

@@ -12,7 +12,7 @@ To its new partition the series is new, and a leader looks for a half only in it
 
 ## The fix
 
-For five minutes after a series has moved, the intake asks its former partition whether the request's writer has a half there. If so it sets a bit in the writer's variant, which the new leader takes for a live half of its own. It asks only for metrics that the catalog has noted to have several writers, so other tenants pay nothing. If that partition does not answer, the request gets 503.
+For five minutes after a series has moved, the intake asks its former partition whether the request's writer has a half there. If so it sets a bit in the writer's variant, which the new leader takes for a live half of its own. It asks only for metrics that the catalog has noted to have several writers, so other tenants pay nothing, which leaves [G431](g431-a-move-before-the-note-mixes-two-writers.md). If that partition does not answer, the request gets 503.
 
 Starting every moved series out split would have given it to whichever writer came first, which is the wrong one half of the time. Reading the half by a query needs the replica label, which may be turned off.
 

@@ -8,3 +8,7 @@ Both take `-pair.seeds` now, and their first seed is the one that they had. Each
 | `TestASealedPairAnswersAsItsWholeHalfDoes` | 5 of 200 | A `rate` whose range has a failover may differ from the whole half's by the rise of two scrapes, since it takes an edge from the other half, as the guarantees say. All other steps and functions must still have the same bits |
 
 `TestASeriesOfAHalfsLastScrapeIsShownOrSaidToBeLeftOut` has lost its mark, and now demands that the series is shown. `TestAHealthyPairAnswersAsItsPreferredServer` has every range function, where it had seven.
+
+## Since then
+
+A second reader found that the first test let a rate be missing over four intervals. It may now be missing only over two, as the guarantees say, and must otherwise be a quarter of the true one at least.
