@@ -96,7 +96,7 @@ func (t *firstTry) judge(stored map[model.SeriesID][]model.Point, hasher model.H
 	var hasSame, hasUncompared, isAnothers bool
 	hasNew := t.hasLaterPoints
 	for _, s := range t.series {
-		former, present := stored[hasher.ID(s.ending.Labels.WithoutHalf())], []model.Point(nil)
+		former, present := slices.DeleteFunc(slices.Clone(stored[hasher.ID(s.ending.Labels.WithoutHalf())]), isMarker), []model.Point(nil)
 		switch hasTime, isSame := s.findIn(former); {
 		case isSame:
 			hasSame, hasUncompared = true, hasUncompared || !s.isFloat
@@ -111,7 +111,7 @@ func (t *firstTry) judge(stored map[model.SeriesID][]model.Point, hasher model.H
 		if t.ids != nil && s.time() < t.At {
 			present = stored[t.ids[s.position]]
 		}
-		if goesOn := len(former) > 0 && former[len(former)-1].T >= min(s.time(), firstOf(present)+1); !goesOn {
+		if goesOn := len(former) > 0 && former[len(former)-1].T >= min(s.time(), runningSince(present)+1); !goesOn {
 			endings = append(endings, s.ending)
 		}
 	}
@@ -123,15 +123,19 @@ func (t *firstTry) judge(stored map[model.SeriesID][]model.Point, hasher model.H
 	return isRetry, endings
 }
 
-// firstOf is later than any point if there is none.
-func firstOf(points []model.Point) int64 {
-	if len(points) == 0 {
-		return math.MaxInt64 - 1
+// runningSince returns the time of a series' first point since it last ended, as it has if it was renamed and is now named back.
+// If there is none, that is later than any.
+func runningSince(points []model.Point) int64 {
+	since := int64(math.MaxInt64 - 1)
+	for i := len(points) - 1; i >= 0 && !isMarker(points[i]); i-- {
+		since = points[i].T
 	}
-	return points[0].T
+	return since
 }
 
-// readFormer returns the values around a request's that its former series have, and as a rule its present ones.
+func isMarker(p model.Point) bool { return value.IsStaleNaN(p.V) }
+
+// readFormer returns the points around a request's that its former series have, and as a rule its present ones.
 func (in *Intake) readFormer(ctx context.Context, r *request, try *firstTry, hasher model.Hasher) (map[model.SeriesID][]model.Point, error) {
 	minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
 	for i := range try.series {
@@ -147,7 +151,7 @@ func (in *Intake) readFormer(ctx context.Context, r *request, try *firstTry, has
 	found, err := in.readStored(ctx, r, minT, min(maxT+reach, try.At+fastClock), selector...)
 	stored := map[model.SeriesID][]model.Point{}
 	for _, s := range found {
-		stored[hasher.ID(s.Labels)] = slices.DeleteFunc(s.Points, func(p model.Point) bool { return value.IsStaleNaN(p.V) })
+		stored[hasher.ID(s.Labels)] = s.Points
 	}
 	return stored, err
 }

@@ -16,6 +16,8 @@ The fix of [G103](g103-a-retry-across-a-change-of-naming-counts-twice.md) knew a
 
 A request with another value for a stored time is no retry. A former series is not ended before its last sample, nor by a series that has run beside it. For that, a request that is over a minute older than the change reads five minutes around its samples, or an hour if they are of one target. It used to read only their own times.
 
+Our first version also spared the former series when a setting was changed back, since the series that returns is older too. `TestAChangeOfHowSeriesAreNamedDoublesNoSum` showed that. Only its samples since its last stale marker count now.
+
 ## The tests
 
 `TestAnotherBucketsHistoryIsNoRetryAndEndsNothing` and `TestAnotherBucketLosesNoValueThatHappensToBeEqual` in `internal/intake`.
