@@ -46,7 +46,7 @@ That began as the rulers' watchdogs started to report thousands of delayed tenan
 
 The tester's script, with its 11,000 tenants, was not run again: on that day one core could not carry that load in health.
 
-## On 5805f5d4
+## In 0.6
 
 An outside test of f5a61808 still had evaluations five minutes late at 89 and 97% busy. [Later runs](../after-an-outage.md) recovered from about 70%, and not from a cluster without a core to spare. There the nodes stored writes in vain, since those timed out afterwards. A busy node now admits only what it finishes in time, which `TestANodeThatIsTooSmallAdmitsOnlyWhatItFinishesInTime` covers.
-Whether that ends the bug is not known. The outside test needs a core of its own, and the host withheld half of each.
+**The outside test still fails with that,** in one run with 7,500 tenants on a core that was 79% busy. The senders caught up, to 6 s, and 213 writes were refused. But evaluations were up to 394 s late, and none of 13 pages had come 270 s after the outage. The host withheld nothing at first and 38% at the end, and we do not know when that began. So what is left is the catching up of rules, which no change here touched.

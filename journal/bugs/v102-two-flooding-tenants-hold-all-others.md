@@ -33,6 +33,8 @@ Three nodes shared two cores, with 1,100 tenants and a flood of 700,000 points a
 | The first cause mended | 64 | 69 |
 | All three | 28 | 34 |
 
+The outside test passes, in one run on a quiet host: the watermark stayed 17 s old at most. On 5805f5d4 it reached 71 and 76 s.
+
 ## What it costs
 
 Behind a load balancer that names no sender, one quiet tenant may share a gateway with two floods. It is then awaited only once its own requests show that it is late, as it always was beside one flood ([T721](t721-a-queue-of-few-tenants-pages.md)).
