@@ -17,7 +17,7 @@ const sendersAtOnce = 1000
 // admitSenders gives the cluster the backup's revocations and tokens, and has it await the senders of its new tenants. It
 // must follow the tenants' settings, which name the senders' series, and precede the points, which can take hours.
 func (r *restore) admitSenders(ctx context.Context) error {
-	var awaited, marked []string
+	var awaited, marked, unmarked []string
 	isRestored := map[string]bool{"": r.withTemplate}
 	for _, t := range r.tenants {
 		isRestored[t.ID] = true
@@ -27,6 +27,8 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		// A cluster knows its own losses, and restoreMark has marked all that comes from a bucket.
 		if r.marksGap() && r.unsealedUntil == 0 {
 			marked = append(marked, t.ID)
+		} else if r.lacksHistory(t.ID) {
+			unmarked = append(unmarked, t.ID)
 		}
 	}
 	revoked, tokens := r.revocationsToAdopt(isRestored), r.tokensToAdopt(isRestored)
@@ -35,8 +37,11 @@ func (r *restore) admitSenders(ctx context.Context) error {
 		changes = append(changes, catalog.AdoptSenders{Await: some, MissingFrom: r.Began.UnixMilli()})
 	}
 	for some := range slices.Chunk(marked, sendersAtOnce) {
-		loading := slices.DeleteFunc(slices.Clone(some), func(id string) bool { return r.lineages[id].follows })
+		loading := slices.DeleteFunc(slices.Clone(some), func(id string) bool { return !r.lacksHistory(id) })
 		changes = append(changes, catalog.AdoptSenders{Mark: some, Loading: loading, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
+	}
+	for some := range slices.Chunk(unmarked, sendersAtOnce) {
+		changes = append(changes, catalog.AdoptSenders{Loading: some})
 	}
 	if r.marksGap() && !r.namesTenants() {
 		changes = append(changes, catalog.AdoptSenders{MarkOthers: true, NoGap: r.how.NoGap, MissingFrom: r.Began.UnixMilli()})
@@ -62,6 +67,13 @@ func (r *restore) awaitsSenders(id string) bool {
 
 func (r *restore) marksGap() bool { return !r.isSameCluster() && !r.here.Versions.Current.WritesV11() }
 
+// isNewHere reports whether a tenant is not the very one that was backed up, and the cluster can note that. It may have been deleted here.
+func (r *restore) isNewHere(id string) bool {
+	return !r.lineages[id].isSame && !r.here.Versions.Current.WritesV11()
+}
+
+func (r *restore) lacksHistory(id string) bool { return r.isNewHere(id) && !r.lineages[id].follows }
+
 // noteSource takes what one partition shows of a tenant's senders.
 func (r *restore) noteSource(id string, shown tenant.SourceState) {
 	r.note(func() { r.sources[id] = r.sources[id].With(shown) })
@@ -74,14 +86,14 @@ func (r *restore) describeSources(ctx context.Context) error {
 		sources := map[string]tenant.SourceState{}
 		for _, t := range some {
 			source := r.sources[t.ID]
-			if source.Sites < 2 || !r.awaitsSenders(t.ID) {
+			if source.Sites < 2 {
 				source.Sites = 0
 			}
-			if source != (tenant.SourceState{}) {
+			if source != (tenant.SourceState{}) && r.isNewHere(t.ID) {
 				sources[t.ID] = source
 			}
 		}
-		if r.marksGap() && len(sources) > 0 {
+		if len(sources) > 0 {
 			changes = append(changes, catalog.AdoptSenders{Sources: sources, MissingFrom: r.Began.UnixMilli()})
 		}
 	}
@@ -92,7 +104,7 @@ func (r *restore) describeSources(ctx context.Context) error {
 func (r *restore) noteLoaded(ctx context.Context) error {
 	var loaded []string
 	for _, t := range r.dueOf(r.tenants) {
-		if r.here.Tenants[t.ID].Awaiting.Loading != 0 && r.marksGap() {
+		if r.here.Tenants[t.ID].Awaiting.Loading != 0 && r.isNewHere(t.ID) {
 			loaded = append(loaded, t.ID)
 		}
 	}

@@ -53,8 +53,12 @@ func (c *invocation) printAgent(args []string) error {
 		return misuse("there is no agent %q; name one of %s", args[0], strings.Join(slices.Sorted(maps.Keys(pack.Agents)), ", "))
 	}
 	if pack.NeedsToken {
-		grant := access.Grant{Name: "agents", Scopes: []string{"write"}, AtMostAsMaker: true}
+		grant := access.Grant{Name: "agents", Scopes: []string{"write"}}
 		made, err := call[access.Issued](c, http.MethodPost, "/api/v1/tokens", grant)
+		if hasStatus(err, http.StatusForbidden) { // A node of the last release refuses this field, so only those who need it send it.
+			grant.AtMostAsMaker = true
+			made, err = call[access.Issued](c, http.MethodPost, "/api/v1/tokens", grant)
+		}
 		if err != nil {
 			return fmt.Errorf("making the agents' token: %w", err)
 		}

@@ -54,9 +54,11 @@ func (r *read) noteLosses(minT, maxT int64) {
 	}
 }
 
-// noteGapSinceBackup leaves rules alone, which wait for a restored tenant's senders, and then hold their alerts for the gap.
+// noteGapSinceBackup marks no gap for rules, which wait for a restored tenant's senders, and then hold their alerts for the gap.
 func (r *read) noteGapSinceBackup(t *tenant.Tenant, minT, maxT int64) {
-	if at := t.Awaiting.Loading; t.IsHalfRestored() && !r.options.Background && minT <= at+scan.FurthestAhead.Milliseconds() {
+	// A rule that reads only the time since the backup need not wait for its points.
+	at, isOfRule := t.Awaiting.Loading, r.options.Group != 0
+	if t.IsHalfRestored() && ((!r.options.Background && minT <= at+scan.FurthestAhead.Milliseconds()) || (isOfRule && minT <= cmp.Or(t.Awaiting.MissingFrom, at))) {
 		r.uncopied = cmp.Or(r.uncopied, fmt.Sprintf("incomplete: the tenant's restore has not ended; if it has stopped, run it again, "+
 			"or an administrator ends this mark by setting loss_accepted_until=%d", at/1000))
 	}

@@ -397,7 +397,9 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if len(answer.Unreadable) > 0 {
 		return nil, fmt.Errorf("%w, in partitions %v", rules.ErrUnreadable, answer.Unreadable)
 	}
-	if !answer.Complete {
+	if answer.Uncopied != "" {
+		return nil, waitf(WaitQuery, "%s", answer.Uncopied)
+	} else if !answer.Complete {
 		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
 	if awaitsRestore(expr, answer) {

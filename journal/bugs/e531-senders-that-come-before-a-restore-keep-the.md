@@ -23,3 +23,7 @@ An outside review of f5a61808 found it in the journal, the manual and the code.
 ## The marked test
 
 `TestAPairThatCameBeforeARestoreCountsOnce`.
+
+## What has been weighed
+
+Nothing was built. A restore could send such series again as halves of a pair, and delete the first copies. But labels do not prove that a series is misnamed, since the tenant may have been here before with other settings, so that would delete on a guess. The gap's mark covers that time, until the loss is accepted or unless `--no-gap` is given.

@@ -202,10 +202,12 @@ func TestNoTokenOutlastsTheOneThatMakesOrImportsIt(t *testing.T) {
 	const record = `{"id": "aaaaaaaaaaaa", "hash": "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=", "scopes": ["admin"], "expires_at": %d}`
 	for _, made := range [][2]string{
 		{"/admin/tokens", `{"scopes": ["admin"]}`}, {"/admin/tokens", `{"tenant": "a", "scopes": ["write"], "expires_in": "2h"}`},
-		{"/admin/tokens/import", fmt.Sprintf(record, 0)}, {"/admin/backup/senders", `{"tokens": [` + fmt.Sprintf(record, 0) + `]}`},
+		{"/admin/tokens/import", fmt.Sprintf(record, 0)},
 	} {
 		require.Contains(t, s.await(maker.Token, "POST", made[0], made[1], http.StatusForbidden).body, "outlast")
 	}
+	s.await(maker.Token, "POST", "/admin/backup/senders", `{"tokens": [`+fmt.Sprintf(record, 0)+`]}`, http.StatusUnprocessableEntity)
+	require.NotContains(t, s.await(adminToken, "GET", "/admin/tokens", "", http.StatusOK).body, "aaaaaaaaaaaa")
 	s.makeAdmin(maker.Token, `, "expires_in": "30m"`)
 	s.await(maker.Token, "POST", "/admin/tokens/import", fmt.Sprintf(record, time.Now().Add(time.Minute).UnixMilli()), http.StatusCreated)
 	// E523: of two restored tokens, the nodes' admin token confirms the second.

@@ -39,8 +39,14 @@ func TestARestoredTenantWaitsForItsSecondSite(t *testing.T) {
 	})
 	shell{node: from}.run(t, "backup "+place, 0)
 
-	for _, restore := range []string{"restore " + place, "restore --from-bucket file://" + bucket} {
-		to := start(t, 1).Nodes[0]
+	// G372: the last goes into the cluster itself, which has deleted the tenant.
+	for i, restore := range []string{"restore " + place, "restore --from-bucket file://" + bucket, "restore --tenant a " + place} {
+		to := from
+		if i < 2 {
+			to = start(t, 1).Nodes[0]
+		} else {
+			source.must("DELETE", "/admin/tenants/a", "")
+		}
 		target := account{t, to.URL, "a"}
 		eventually(t, func(t *assert.CollectT) { // The bucket's catalog may be some seconds old.
 			shell{node: to}.run(t, restore, 0)

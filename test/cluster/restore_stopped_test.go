@@ -117,6 +117,33 @@ func TestATenantsAnswersAreMarkedUntilItsRestoreHasEnded(t *testing.T) {
 	target.awaitSame(account{t, from.URL, "a"}, at, "m")
 }
 
+// G375, G376.
+func TestADeletedTenantsAnswersAndRulesWaitForItsRestore(t *testing.T) {
+	t.Parallel()
+	n, place, at := start(t, 1).Nodes[0], t.TempDir(), time.Now().Add(-time.Hour)
+	a := account{t, n.URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1, "confirm_seconds": 0}`)
+	a.write(seriesAt(at, 1, "m"))
+	shell{node: n}.run(t, "backup "+place, 0)
+	a.must("DELETE", "/admin/tenants/a", "")
+	eventually(t, func(t *assert.CollectT) { // The name is free once the partitions have been told.
+		require.Equal(t, http.StatusOK, a.call("PUT", "/admin/tenants/a", "{}").status)
+	})
+
+	newDoor(t, n).stop("restore --tenant a "+place, posts("/admin/backup/senders"))
+	_, answer := a.ask(t, "m", at)
+	require.Contains(t, strings.Join(answer.Warnings, " "), "restore has not ended")
+	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{record: total, expr: "sum(sum_over_time(m[1d])) or vector(0)"}]}`)
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, a.call("GET", "/api/v1/rules", "").body, "restore has not ended")
+	})
+	shell{node: n}.run(t, "restore --tenant a "+place, 0)
+	eventually(t, func(t *assert.CollectT) {
+		got, answer := a.ask(t, "min_over_time(total[1h]) == 1", time.Now())
+		require.True(t, answer.Tidemark.Complete && len(got) == 1, "%v %v", got, answer.Warnings)
+	})
+}
+
 // G345.
 func TestAnImportFromATenantWithARetentionRuleCarriesOn(t *testing.T) {
 	t.Parallel()

@@ -106,12 +106,9 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 		rest.Fail(w, http.StatusConflict, "this can be restored once the upgrade is finalized; run `tidemark upgrade finalize`")
 		return
 	}
-	voucher := a.voucherOf(r)
-	for i, token := range change.Tokens {
-		if err := a.checkLife(r, token); err != nil {
-			rest.Fail(w, http.StatusForbidden, "token %s would outlast the one that restores it; run the restore with the nodes' admin token", token.ID)
-			return
-		}
+	voucher, asked := a.voucherOf(r), len(change.Tokens)
+	change.Tokens = slices.DeleteFunc(change.Tokens, func(token catalog.Token) bool { return a.checkLife(r, token) != nil })
+	for i := range change.Tokens {
 		if voucher != (catalog.Voucher{}) || a.catalog.Versions().Current.WritesV11() {
 			change.Tokens[i].Voucher = voucher
 		}
@@ -125,6 +122,12 @@ func (a *Authorizer) adoptSenders(w http.ResponseWriter, r *http.Request, _ stri
 			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 			return
 		}
+	}
+	if len(change.Tokens) < asked {
+		// A restore takes a 403 for a credential that will do for nothing, and stops.
+		rest.Fail(w, http.StatusUnprocessableEntity, "%d tokens would outlast the one that restores them; "+
+			"run the restore again with the nodes' admin token", asked-len(change.Tokens))
+		return
 	}
 	w.WriteHeader(http.StatusNoContent)
 }

@@ -27,7 +27,7 @@ type AdoptSenders struct {
 	// It follows their Await, if they have one.
 	Mark  []string `json:"mark,omitempty"`
 	NoGap bool     `json:"no_gap,omitempty"`
-	// Loading goes with Mark, and has those of its tenants that have yet to get the backup's points. Loaded has some that have got them.
+	// Loading, from cluster version 12, has tenants that have yet to get the backup's points. Loaded has some that have got them.
 	Loading []string `json:"loading,omitempty"`
 	Loaded  []string `json:"loaded,omitempty"`
 	// MarkOthers, from cluster version 12, does the same for the names that the backup lacks. See Snapshot.Unrestored.
@@ -164,11 +164,12 @@ func (s *state) noteAwaiting(ids []string, edit func(*tenant.Awaiting)) {
 	}
 }
 
-// confirmTokens has whoever has looked at a restored token vouch for it, in place of the one that brought it.
+// confirmTokens has whoever has looked at a restored token vouch for it, in place of the one that brought it. One that can only
+// write gains nothing by that, so it gets no voucher that it had not.
 func (s *state) confirmTokens(ids []string, by Voucher) {
 	for _, id := range ids {
 		if token, isLive := s.Tokens[id]; isLive {
-			if token.Unconfirmed && token.Voucher != (Voucher{}) {
+			if token.Unconfirmed && (token.Voucher != (Voucher{}) || !slices.Equal(token.Scopes, []string{"write"})) {
 				token.Voucher = by
 			}
 			token.Unconfirmed = false

@@ -79,7 +79,8 @@ func TestARestoredTokenWorksOnlyWhileItsVoucherDoes(t *testing.T) {
 		"by a person":               {[]Change{restore("x", ann), {RevokePerson: &RevokePerson{Name: "ann", At: 7}}}, true},
 		"the operator confirms it":  {[]Change{restore("x", "leaked"), confirm("x", ""), revoke}, false},
 		"the operator adopts it":    {[]Change{restore("x", "leaked"), revoke, adopt("x", "")}, false},
-		"the operator restores it":  {[]Change{restore("x", ""), confirm("x", "leaked"), revoke}, false},
+		"another confirms it":       {[]Change{restore("x", ""), confirm("x", "leaked"), revoke}, true},
+		"it can only write":         {[]Change{{AdoptSenders: &AdoptSenders{Tokens: []Token{{ID: "x", Scopes: []string{"write"}}}}}, confirm("x", "leaked"), revoke}, false},
 	} {
 		require.Equal(t, c.isSuspended, testState(t, append([]Change{grant}, c.changes...)...).Tokens["x"].Suspended, name)
 	}

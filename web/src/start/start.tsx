@@ -55,8 +55,15 @@ const Step = ({ title, done, children }: { title: string; done?: string | false;
 type Made = { token: string; expires_at?: number };
 
 async function makeToken(tenant: string): Promise<Made> {
-  const body = JSON.stringify({ name: "agents", scopes: ["write"], at_most_as_maker: true });
-  return (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json();
+  const ask = async (more: object): Promise<Made> => {
+    const body = JSON.stringify({ name: "agents", scopes: ["write"], ...more });
+    return (await request("/api/v1/tokens", { method: "POST", body }, tenant)).json();
+  };
+  // A node of the last release refuses this field, so only those who need it send it.
+  return ask({}).catch((failure: Failure) => {
+    if (failure.status !== 403) throw failure;
+    return ask({ at_most_as_maker: true });
+  });
 }
 
 function MissingScopes() {
