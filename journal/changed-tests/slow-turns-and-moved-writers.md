@@ -11,3 +11,7 @@ Two marked tests of `internal/intake` have lost their marks, and were rewritten.
 ## The second reader's verdict
 
 The test of slow turns is stricter, by reading: it keeps the warning, and also checks what is stored. The test of a resharding is as strict about mixing, and its count now catches lost points. Its workload is **easier in one way**: the move comes after a minute and not 10 s, and the intake has each note at once, so nothing there shows a move that comes before the note. The judge's test is as strict where the holder writes on. Where both are silent it allows 45 minutes and not five, which is a cost in memory and no promise.
+
+## Since then
+
+A second reader found that the test of a resharding no longer covered an intake without the catalog's notes. That case fails, and is now [G431](../bugs/g431-a-move-before-the-note-mixes-two-writers.md), with a marked test.
