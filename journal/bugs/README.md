@@ -266,7 +266,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E501: a breach in samples that come a minute late never pages](e501-a-breach-in-late-samples-never-pages.md)
 - [E502: what is recorded while a host is late stays wrong for good, and is called complete](e502-short-records-stay-and-are-complete.md)
 - [E509: a failed evaluation of an alert is never made up](e509-a-failed-evaluation-of-an-alert-is-never.md)
-- [E510: a backlog that was interrupted let the watermark pass what had not come](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
+- [E510: a backlog that was interrupted let the watermark pass what had not come **(open)**](e510-a-backlogs-hold-ends-after-ten-quiet-seconds.md)
 - [E511: a host that is late for longer than the confirmation pages **(open)**](e511-a-host-that-is-late-for-longer-than.md)
 - [E512: two hosts that die while their node is away pass for a site **(open)**](e512-two-hosts-that-die-while-their-node-is.md)
 - [E517: a host that dies just before a general cut is awaited for two hours **(open)**](e517-a-host-that-dies-just-before-a-general.md)
@@ -349,6 +349,8 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G321: after a resharding, an HA pair's target that was 70 s late paged](g321-a-moved-pair-that-is-late-pages.md)
 - [G322: a resharding during a hold withholds the pages of punctual series **(open)**](g322-a-resharding-in-a-hold-withholds-punctual-pages.md)
 - [G365: a named host that ended just after its backlog withheld other hosts' aggregates](g365-a-host-that-ends-with-its-backlog-holds-all-aggregates.md)
+- [G400: a late breach is not reported if a false spell of its alert has covered it **(open)**](g400-a-false-spell-covers-a-late-breach.md)
+- [G450: a seldom source that wrote a few seconds later than usual held its tenant for a retry horizon](g450-a-seldom-sources-jitter-holds-for-a-horizon.md)
 - [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
 - [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
 - [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
@@ -799,6 +801,12 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G345: an import from a tenant with a retention rule never carries on](g345-an-import-from-tidemark-never-resumes.md)
 - [G349: an import with a token that has a selector lacked the source's notes, and exited with 0](g349-an-import-with-a-selector-token-lacks-the-notes.md)
 - [G350: an import failed if the source's proxy passed on only remote read](g350-an-import-fails-behind-a-proxy-that-routes-only-read.md)
+- [G370: a restore with an admin token that expires loads nothing](g370-a-restore-with-an-expiring-token-loads-nothing.md)
+- [G371: a restore's mark ends with the first site if the tenant has no rules](g371-a-restores-mark-ends-with-the-first-site.md)
+- [G372: the restore of a deleted tenant awaits only its first site](g372-a-deleted-tenants-restore-awaits-one-site.md)
+- [G373: `starter agent` fails at a node of the last release](g373-starter-agent-fails-at-an-old-node.md)
+- [G375: rules go by a half restored tenant](g375-rules-go-by-a-half-restored-tenant.md)
+- [G376: a deleted tenant that is half restored answers short as complete](g376-a-deleted-tenants-half-restore-answers-as-complete.md)
 - [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
 - [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
 - [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
@@ -1022,7 +1030,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [F1122: a part of a settings file was ignored in silence](f1122-part-of-a-settings-file-was-ignored.md)
 - [G100: a node that returns rejects new series of a tenant that has room, and lets a full one double](g100-a-returning-node-rejects-series-of-an-empty-tenant.md)
 - [G101: a node that wakes from a pause names series, and drops exemplars, by settings that have been changed](g101-a-woken-node-writes-by-old-settings.md)
-- [G103: a request that is retried across a change of naming is stored twice](g103-a-retry-across-a-change-of-naming-counts-twice.md)
+- [G103: a request that is retried across a change of naming is stored twice **(open)**](g103-a-retry-across-a-change-of-naming-counts-twice.md)
 - [G104: a change of naming has running series rejected by a limit that they fit in](g104-a-change-of-naming-rejects-running-series.md)
 - [G141: an import shuts out the tenant's live writes](g141-an-import-shuts-out-live-writes.md)
 - [G143: two delta histograms that differ count once, wherever one of their numbers is equal](g143-delta-histograms-that-differ-count-once.md)
@@ -1041,8 +1049,14 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G347: with a drop rule, a Datadog flush that reports other hosts was refused for each in turn](g347-a-flush-with-other-hosts-waits-for-each-in-turn.md)
 - [G348: an Influx line after a comment with an open quote was stored with another tag](g348-an-influx-line-after-a-comment-gets-another-tag.md)
 - [G351: a deletion by a host tag beyond the first 512 took other series than its preview](g351-a-deletion-by-an-unlisted-host-tag-takes-other-series.md)
+- [G360: the gauges of seven or more processes that started together mixed again](g360-many-processes-passed-for-one-that-wobbles.md)
+- [G361: after a change of naming, one repeated old line made a sender's gauges count twice](g361-a-repeated-line-made-requests-retries.md)
+- [G362: once buckets were a label, a second bucket's older samples were refused, or blanked the first's history](g362-another-buckets-history-passed-for-a-retry.md)
+- [G363: processes that differ only in their starts mix for their first two minutes **(open)**](g363-young-processes-mixed-for-two-minutes.md)
 - [G364: a keep rule dropped a new host's samples that another Agent reported](g364-a-keep-rule-drops-a-host-that-another-agent-reports.md)
+- [G374: a restored token outlasts the credential that confirmed it](g374-a-confirmed-token-outlasts-who-confirmed-it.md)
 - [G410: a slow count of dropped series has others rejected](g410-a-slow-count-of-dropped-series-rejects-others.md)
+- [G431: a resharding mixes two writers again if their node has yet to hear of them **(open)**](g431-a-move-before-the-note-mixes-two-writers.md)
 - [G440: a followed cluster's tokens outlast the token that ran `follow` **(open)**](g440-a-followed-clusters-tokens-outlast-who-ran-follow.md)
 - [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
 - [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
@@ -1152,7 +1166,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [E139: if a pair's servers are reloaded a minute apart with a changed label, sums double for that long **(open)**](e139-reloads-a-minute-apart-double-a-pairs-sums.md)
 - [E282: while a tenant is held, one replica's later delay pages for a pair's old, whole samples](e282-a-held-pair-pages-on-a-mix-of-its-replicas.md)
 - [E372: usage is too low, and says that it is complete, while a node is away](e372-usage-is-short-and-complete-while-a-node-is-away.md)
-- [E373: a recording rule that is saved during a rejection hides it](e373-a-newer-recording-rule-hides-a-rejection.md)
+- [E373: a recording rule that is saved during a rejection hides it **(open)**](e373-a-newer-recording-rule-hides-a-rejection.md)
 - [E430: after a lost block is given up, hosts have their former tags in answers that are complete](e430-a-lost-change-of-host-tags-is-unmarked.md)
 - [E433: a remote read that a retention rule has cut short has no warning](e433-remote-read-hides-a-retention-rules-cut.md)
 - [E435: one long query takes a healthy bucket for dead, and so do all other tenants' queries](e435-a-long-query-takes-a-busy-link-for-an-outage.md)

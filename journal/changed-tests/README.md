@@ -63,6 +63,7 @@ The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since i
 - [The tests of the loops that one controller replaced](one-admission-controller.md)
 - [Tests that changed with the head in the bucket](one-head-in-the-bucket.md)
 - [Tests that took a step which an open recovery refuses](open-recoveries.md)
+- [Other changes after 5805f5d4](other-changes-after-5805f5d4.md)
 - [The tests of pages after a recovery](paged-or-listed.md)
 - [The tests of pairs](pairs-by-whole-halves.md)
 - [Points that are sent over a lost block](points-sent-over-a-lost-block.md)
