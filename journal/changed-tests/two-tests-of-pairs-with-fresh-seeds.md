@@ -12,3 +12,7 @@ Both take `-pair.seeds` now, and their first seed is the one that they had. Each
 ## The second reader's verdict
 
 By reading, the test of a rolling restart is **not as strict**, and excuses somewhat more than [the guarantees](../../docs/guarantees.md#limits-of-a-pair) do. At such a step a rate may be missing over up to four intervals, where they allow that only over two. It also goes by the timestamp of the scrape that was truly last, so it can excuse a step at which the other half has a younger timestamp. The sealed pair's test is looser only for a `rate` across a failover, which the guarantees already described, so it is as strict about what is promised. The last two tests are stricter.
+
+## Since then
+
+A second reader found that the first test let a rate be missing over four intervals. It may now be missing only over two, as the guarantees say, and must otherwise be a quarter of the true one at least.
