@@ -298,6 +298,7 @@ Each page has its date and status under its title. The date is that of the page'
 | 2027-01-10 | [The promise check of the lane](promise-check-of-the-lane.md) | current |
 | 2027-01-10 | [What do narrow tenants, rows and the cheaper request save together?](the-cost-after-narrow-tenants.md) | current |
 | 2027-01-10 | [The first fixes of 0.6](the-first-fixes-of-0.6.md) | current |
+| 2027-01-10 | [The second fixes of 0.6](the-second-fixes-of-0.6.md) | current |
 | 2027-01-10 | [What stops twice Harborlight, and does real traffic now survive a dark zone?](twice-harborlight.md) | partly replaced |
 | 2027-01-10 | [Approaches that failed more than once](what-failed-more-than-once.md) | current |
 | 2027-01-10 | [What the fixes of version 11 cost](what-the-fixes-of-version-11-cost.md) | current |

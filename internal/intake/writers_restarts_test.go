@@ -287,3 +287,26 @@ func TestGaugesOfProcessesThatHaveJustStartedAreStoredApart(t *testing.T) {
 		require.NotEmpty(t, h.warnings, "they are mixed in silence")
 	})
 }
+
+// The old process, whose count is the higher, exports twice more after its successor has begun.
+func TestACounterDoesNotGoBackToAProcessThatIsEnding(t *testing.T) {
+	const symptom = "the old process has the series again"
+	if knownbug.Open(t, "G346", symptom) {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		const successor, old = 0, 1
+		h := &writerHistory{cluster: c, likeness: likenesses()["unit"], random: rand.New(rand.NewPCG(0, 0)), id: "team",
+			began: time.Now().Add(-time.Hour).UnixMilli(), value: ownCounters}
+		spell := h.otlp
+		h.otlp = func(_ int, ms int64, v float64) string { return spell(0, ms, v) }
+		h.startOf = func(p written) int64 { return []int64{successor: 3*minute - 10*second, old: -10 * minute}[p.writer] }
+		h.stream(old, 7*second, 3*minute+30*second, 15*second, 1, 0)
+		h.stream(successor, 3*minute, 6*minute, 15*second, 1, 0)
+		stored := h.play(t)[""]
+		require.NotEmpty(t, stored)
+		for i := 1; i < len(stored); i++ {
+			require.LessOrEqual(t, int(stored[i].V/1e7), int(stored[i-1].V/1e7), symptom)
+		}
+	})
+}

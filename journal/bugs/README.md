@@ -957,7 +957,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [A54: without an admin token a header passes limits, and `--insecure` is open to DNS rebinding](a54-without-an-admin-token-a-header-passes.md)
 - [A55: one tenant can slow its neighbours **(open)**](a55-one-tenant-can-slow-its-neighbours.md)
 - [A56: writes failed for over 10 s as a mute node came back to 512 partitions](a56-writes-failed-for-over-10-s-as.md)
-- [A57: with deletions and power cuts on small nodes, queries take over 10 s](a57-with-deletions-and-power-cuts-on-small.md)
+- [A57: with deletions and power cuts on small nodes, queries take over 10 s **(open)**](a57-with-deletions-and-power-cuts-on-small.md)
 - [A63: the UI can save a rule twice](a63-the-ui-can-save-a-rule-twice.md)
 - [A64: four of six runs at a sixth of Harborlight did not finish **(open)**](a64-four-of-six-runs-at-a-sixth.md)
 - [A67: some failures of fault tests have no known cause **(open)**](a67-some-failures-of-fault-tests-have-no.md)
@@ -1046,6 +1046,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [G228: before the upgrade was finalized, one stray sample cost the running sender five minutes](g228-before-finalizing-a-stray-sample-cost-five-minutes.md)
 - [G340: one sender whose start time wobbled was taken for dozens of writers](g340-a-wobbling-start-made-many-writers.md)
 - [G342: a delta histogram counted twice if it was stored at both cluster versions](g342-a-retry-across-finalizing-doubled-a-delta-histogram.md)
+- [G346: in a graceful restart, the ending process gets its counter back, and the alert on its rate pages **(open)**](g346-a-graceful-restart-gives-a-counter-back-to-the-ending-process.md)
 - [G347: with a drop rule, a Datadog flush that reports other hosts was refused for each in turn](g347-a-flush-with-other-hosts-waits-for-each-in-turn.md)
 - [G348: an Influx line after a comment with an open quote was stored with another tag](g348-an-influx-line-after-a-comment-gets-another-tag.md)
 - [G351: a deletion by a host tag beyond the first 512 took other series than its preview](g351-a-deletion-by-an-unlisted-host-tag-takes-other-series.md)
