@@ -29,3 +29,7 @@ A second cause turned up on the way. A `Sync` fetched the catalog within its own
 ## What it costs
 
 The tries that run out take at most twice as long as the one that succeeds. No format changes.
+
+## A fault of the first fix
+
+Every fetch outlasted its caller at first, also the one by which a change of settings is pushed to a partition's nodes. `TestARevokedTokenSeesNoFiguresOfALaterTenant` needs a node that stays behind, and then failed in 8 runs of 12. Only the fetch from the catalog's replicas now outlasts its caller, and 8 of 8 pass. The test is unchanged.

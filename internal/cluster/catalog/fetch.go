@@ -30,7 +30,8 @@ func (p *Patience) Try(ctx context.Context, call func(context.Context) error) er
 }
 
 // fetchSnapshot replaces this copy by another node's whole catalog, if that is newer. It fetches one at a time, and none if
-// the copy has reached the wanted version meanwhile. The fetch outlasts its caller, which seldom has time for a large one.
+// the copy has reached the wanted version meanwhile. A fetch from the catalog's replicas outlasts its caller, which seldom has time
+// for a large one. One from another copy is only for the call that needs it.
 func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc.Method, wanted uint64) error {
 	if c.Version() >= wanted {
 		return nil
@@ -40,6 +41,10 @@ func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	fetchCtx := ctx
+	if method == methodSnapshot {
+		fetchCtx = context.WithoutCancel(ctx)
+	}
 	outcome := make(chan error, 1)
 	go func() {
 		defer func() { <-c.fetching }()
@@ -47,7 +52,7 @@ func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc
 			outcome <- nil
 			return
 		}
-		outcome <- c.patience.Try(context.WithoutCancel(ctx), func(ctx context.Context) error { return c.fetch(ctx, from, method) })
+		outcome <- c.patience.Try(fetchCtx, func(ctx context.Context) error { return c.fetch(ctx, from, method) })
 	}()
 	select {
 	case err := <-outcome:
